@@ -1,6 +1,5 @@
 package org.tidewater.cli;
 
-import org.tidewater.cli.client.SendCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
@@ -31,6 +30,7 @@ import org.tidewater.cli.client.OpenCommand;
 import org.tidewater.cli.client.PrioritiseCommand;
 import org.tidewater.cli.client.RedeemCommand;
 import org.tidewater.cli.client.ReleaseCommand;
+import org.tidewater.cli.client.SendCommand;
 import org.tidewater.cli.client.StatementCommand;
 import org.tidewater.cli.client.TransferCommand;
 import org.tidewater.cli.client.UnmatchedCommand;

@@ -1,10 +1,10 @@
 package org.tidewater.files;
 
-import java.util.SortedMap;
-import java.util.Collections;
 import static java.util.stream.Collectors.joining;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
 
 /** A file that cannot be used. The message has one line for each problem. */
 public final class FileException extends IllegalArgumentException {

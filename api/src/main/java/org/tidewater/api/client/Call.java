@@ -249,7 +249,10 @@ final class Call<T> implements Exchange {
             "the reply does not fit in this program's heap; raise -Xmx, or ask for less at once"));
   }
 
-  /** A file with rows in doubt gets 504, and yet the tickets of its other rows. A malformed one gets 400. */
+  /**
+   * A file with rows in doubt gets 504, and yet the tickets of its other rows. A malformed one gets
+   * 400.
+   */
   private static boolean answersForEachRow(ReplyBuffer answer) {
     return answer.headers().contains(Wire.IN_DOUBT_HEADER)
         || answer.headers().contains(Wire.PROBLEMS_HEADER);

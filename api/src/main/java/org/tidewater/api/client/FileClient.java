@@ -1,9 +1,5 @@
 package org.tidewater.api.client;
 
-import org.tidewater.api.json.ErrorCode;
-import org.tidewater.api.json.ApiError;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.HttpHeaders;
@@ -12,9 +8,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.FileReport;
 import org.tidewater.api.json.WhoAmI;
 import org.tidewater.api.json.Wire;
@@ -73,7 +73,9 @@ public final class FileClient {
       return headers.getInt(Wire.IN_DOUBT_HEADER, 0) + doubted;
     }
 
-    /** Above 0 if the file is malformed. Nothing in it was carried out, and each advice says why. */
+    /**
+     * Above 0 if the file is malformed. Nothing in it was carried out, and each advice says why.
+     */
     public int problems() {
       return headers.getInt(Wire.PROBLEMS_HEADER, 0);
     }
@@ -112,7 +114,10 @@ public final class FileClient {
         });
   }
 
-  /** As {@link #upload}, but gives the answer even if some rows are in doubt, or if it has sese.024 rejections of a malformed file. */
+  /**
+   * As {@link #upload}, but gives the answer even if some rows are in doubt, or if it has sese.024
+   * rejections of a malformed file.
+   */
   public CompletableFuture<Answer> offer(byte[] file, Map<String, String> options) {
     return send(query("files", options), file);
   }
@@ -215,7 +220,8 @@ public final class FileClient {
     return ApiError.of(
         ErrorCode.MALFORMED_REQUEST,
         null,
-        "nothing in this copy of the file was carried out" + (first.find() ? ": " + first.group(1) : ""));
+        "nothing in this copy of the file was carried out"
+            + (first.find() ? ": " + first.group(1) : ""));
   }
 
   private static Query query(String endpoint, Map<String, String> options) {

@@ -1,10 +1,10 @@
 package org.tidewater.api.json;
 
-import org.tidewater.api.text.Remedies;
-import java.util.Optional;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.text.Remedies;
 
 /**
  * One replica's own view of itself and its ledger.

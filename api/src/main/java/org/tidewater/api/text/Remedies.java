@@ -43,7 +43,8 @@ public final class Remedies {
   }
 
   private static String vouch(String ledger, String replica) {
-    return "'tidewater vouch --ledger %s --replica %s --disk-is-current'".formatted(ledger, replica);
+    return "'tidewater vouch --ledger %s --replica %s --disk-is-current'"
+        .formatted(ledger, replica);
   }
 
   /** The alarm's name, with its remedy if it has one that fits in a line. */

@@ -24,7 +24,9 @@ public final class AdviceCommand extends LedgerCommand {
       description = "The instruction whose status is wanted, as a sese.024.")
   private @Nullable String reference;
 
-  @Option(names = "--confirmation", description = "Its sese.025 instead, once it has settled. A block has one for each account.")
+  @Option(
+      names = "--confirmation",
+      description = "Its sese.025 instead, once it has settled. A block has one for each account.")
   private boolean confirmation;
 
   @Option(

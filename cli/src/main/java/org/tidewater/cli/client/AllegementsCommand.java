@@ -1,18 +1,18 @@
 package org.tidewater.cli.client;
 
-import org.tidewater.files.iso.Writer;
-import org.tidewater.api.client.FileClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.client.FileClient;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.disk.WholeFile;
 import org.tidewater.api.json.Allegement;
 import org.tidewater.api.json.Wire;
 import org.tidewater.files.instruct.Worksheets;
+import org.tidewater.files.iso.Writer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

@@ -1,12 +1,11 @@
 package org.tidewater.cli.network;
 
-import org.tidewater.cli.layout.KeeperFolder;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.DriversKey;
 import org.tidewater.cli.layout.JvmOptions;
+import org.tidewater.cli.layout.KeeperFolder;
 import org.tidewater.cli.layout.KeeperPlacement;
 import org.tidewater.cli.layout.LedgerSize;
 import org.tidewater.cli.layout.LoopPlan;

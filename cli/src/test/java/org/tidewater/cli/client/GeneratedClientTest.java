@@ -53,13 +53,20 @@ class GeneratedClientTest {
           Files.readString(seller.caFile()) + Files.readString(buyer.caFile()));
       environment.putAll(
           Map.of(
-              "NODE_EXTRA_CA_CERTS", "trusted.pem",
-              "SELLER_URL", "https://" + seller.addresses().getFirst(),
-              "SELLER_TOKEN", seller.token(),
-              "BUYER_URL", "https://" + buyer.addresses().getFirst(),
-              "BUYER_TOKEN", buyer.token(),
-              "ISIN", LiveNetwork.SHARES.code(),
-              "ACCOUNT", LiveNetwork.ACCOUNT));
+              "NODE_EXTRA_CA_CERTS",
+              "trusted.pem",
+              "SELLER_URL",
+              "https://" + seller.addresses().getFirst(),
+              "SELLER_TOKEN",
+              seller.token(),
+              "BUYER_URL",
+              "https://" + buyer.addresses().getFirst(),
+              "BUYER_TOKEN",
+              buyer.token(),
+              "ISIN",
+              LiveNetwork.SHARES.code(),
+              "ACCOUNT",
+              LiveNetwork.ACCOUNT));
 
       assertThat(run(List.of(Programs.require("node").toString()), "trade.js").lines())
           .containsExactly(

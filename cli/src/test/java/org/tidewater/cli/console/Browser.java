@@ -1,6 +1,5 @@
 package org.tidewater.cli.console;
 
-import org.tidewater.cli.live.Programs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
@@ -24,6 +23,7 @@ import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
+import org.tidewater.cli.live.Programs;
 
 /** A headless Chromium, driven as a person would: by what the page says. Each step waits for it. */
 final class Browser implements AutoCloseable {
@@ -64,7 +64,8 @@ final class Browser implements AutoCloseable {
     options.setAcceptInsecureCerts(!checksCertificates);
     driver =
         new ChromeDriver(
-            new ChromeDriverService.Builder().usingDriverExecutable(chromeDriver)
+            new ChromeDriverService.Builder()
+                .usingDriverExecutable(chromeDriver)
                 .withEnvironment(checksCertificates ? Map.of("HOME", folder.toString()) : Map.of())
                 .build(),
             options);

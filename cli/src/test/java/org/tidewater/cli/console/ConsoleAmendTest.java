@@ -118,7 +118,8 @@ class ConsoleAmendTest extends ConsoleFixture {
   void aLostAnswerIsFoundOut() {
     openAmend(byName("unanswered"));
     browser.fill("#instruct", "amount", "77");
-    intercept("/instructions\\?after_refusal", "send().then(() => Promise.reject(new TypeError()))");
+    intercept(
+        "/instructions\\?after_refusal", "send().then(() => Promise.reject(new TypeError()))");
 
     browser.click("#instruct", "Instruct");
 

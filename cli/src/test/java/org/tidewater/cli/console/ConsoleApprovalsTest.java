@@ -1,7 +1,5 @@
 package org.tidewater.cli.console;
 
-import org.tidewater.api.text.SettlementDay;
-import org.openqa.selenium.By;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.cli.live.LiveNetwork.ALDER;
 import static org.tidewater.cli.live.LiveNetwork.SHARES;
@@ -19,11 +17,13 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
+import org.openqa.selenium.By;
 import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.Wire;
+import org.tidewater.api.text.SettlementDay;
 import org.tidewater.cli.live.LiveNetwork;
 import org.tidewater.ledger.command.Refusal;
 
@@ -100,13 +100,14 @@ class ConsoleApprovalsTest extends ConsoleFixture {
     signIn(ALDER, live.network().profile(ALDER).token());
 
     browser.sees("#approvals", "4321.00 USD", "the ticket's settlement date " + date);
-    intercept("/approvals$", "options.body ? send().then(() => Promise.reject(new TypeError())) : (left++, send())");
-    browser.eventually(
-        () ->
-            browser
-                .driver
-                .findElement(By.xpath("//*[@id='approvals']//tr[td='dated']//button[.='Approve']"))
-                .click());
+    intercept(
+        "/approvals$",
+        "options.body ? send().then(() => Promise.reject(new TypeError())) : (left++, send())");
+    browser.eventually(() ->
+        browser
+            .driver
+            .findElement(By.xpath("//*[@id='approvals']//tr[td='dated']//button[.='Approve']"))
+            .click());
     browser.driver.switchTo().alert().accept();
 
     browser.sees("#approvals-verdict", "Approve has taken effect");

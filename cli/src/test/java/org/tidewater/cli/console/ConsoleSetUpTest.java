@@ -1,6 +1,5 @@
 package org.tidewater.cli.console;
 
-import org.tidewater.cli.live.Programs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.cli.live.LiveNetwork.ALDER;
 import static org.tidewater.cli.live.LiveNetwork.BIRCH;
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.openqa.selenium.Keys;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.cli.live.LiveNetwork;
+import org.tidewater.cli.live.Programs;
 import org.tidewater.protocol.value.LedgerName;
 
 /** What a desk does once, and what happens to a page that is left open overnight. */

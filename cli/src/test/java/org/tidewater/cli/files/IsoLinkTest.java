@@ -64,7 +64,10 @@ class IsoLinkTest {
 
     /** The processing status, and its first reason's code. */
     String status() {
-      return (evaluate("name(//PrcgSts/*)") + " " + at("PrcgSts//*[name()='Cd' or name()='Id'][not(*)]")).strip();
+      return (evaluate("name(//PrcgSts/*)")
+              + " "
+              + at("PrcgSts//*[name()='Cd' or name()='Id'][not(*)]"))
+          .strip();
     }
 
     private String evaluate(String expression) {
@@ -124,7 +127,9 @@ class IsoLinkTest {
 
     assertThat(answers).map(Message::status).containsExactly("Rjctd REFE", "Rjctd REFE");
     assertThat(stateOf(ALDER, "copied").held()).isTrue();
-    assertThat(send(modify("c-2", "copied", RELEASE))).map(Message::status).containsExactly("Cmpltd");
+    assertThat(send(modify("c-2", "copied", RELEASE)))
+        .map(Message::status)
+        .containsExactly("Cmpltd");
     assertThat(stateOf(ALDER, "copied").held()).isFalse();
     leader.start();
     live.awaitWhole();
@@ -229,7 +234,8 @@ class IsoLinkTest {
                         .build())
                 .toList())
         .join();
-    String file = references.stream().map(one -> modify(one, one, HOLD)).collect(Collectors.joining());
+    String file =
+        references.stream().map(one -> modify(one, one, HOLD)).collect(Collectors.joining());
 
     assertThat(Writer.messagesOf(live.succeed("send --ledger alder", write(file))))
         .zipSatisfy(references, (xml, one) -> assertThat(xml).contains(">" + one + "<", "<Cmpltd"));
@@ -259,7 +265,10 @@ class IsoLinkTest {
         .containsExactly("first Prtry RTRY", "second Rjctd DSEC", "third Prtry RTRY");
     assertThat(live.fail("lookup --ledger alder first")).contains("unknown_reference");
     assertThatThrownBy(() ->
-            live.client(ALDER).files().upload(file.getBytes(UTF_8), Map.of("format", "sese024")).join())
+            live.client(ALDER)
+                .files()
+                .upload(file.getBytes(UTF_8), Map.of("format", "sese024"))
+                .join())
         .hasMessageContainingAll("malformed_request", "row 2, isin");
 
     live.fail("instruct --ledger alder --out", answer.toString(), write("<Document>\u0001"));
@@ -289,7 +298,11 @@ class IsoLinkTest {
     assertThat(parts)
         .map(one ->
             String.join(
-                " ", one.at("SfkpgAcct/Id"), one.at("Unit"), one.at("CshAcct/Prtry"), one.at("SttldAmt/Amt")))
+                " ",
+                one.at("SfkpgAcct/Id"),
+                one.at("Unit"),
+                one.at("CshAcct/Prtry"),
+                one.at("SttldAmt/Amt")))
         .containsExactly("fund/a 30 fund/a 300.00", "fund/b 70 fund/b 701.50");
     assertThat(live.succeed("balances --ledger birch fund/b")).contains("298.50");
     assertThat(parts).map(one -> one.at("AcctSvcrTxId")).doesNotHaveDuplicates();
@@ -299,9 +312,17 @@ class IsoLinkTest {
     assertThat(valid(live.succeed("advice --ledger birch --after 0"))).containsSequence(parts);
     assertThat(valid(live.succeed("advice --ledger alder --confirmation block")))
         .map(one ->
-            String.join(" ", one.at("CmonId"), one.at("TradDt/Dt/Dt"), one.at("RcvgSttlmPties//Nm")))
+            String.join(
+                " ", one.at("CmonId"), one.at("TradDt/Dt/Dt"), one.at("RcvgSttlmPties//Nm")))
         .containsExactly("block 2026-12-01 birch");
-    assertThat(send(BIRCH, cancel("block").replace("DELI", "RECE").replace("</AcctOwnrTxId>", "</AcctOwnrTxId><SfkpgAcct><Id>fund/a</Id></SfkpgAcct>")))
+    assertThat(
+            send(
+                BIRCH,
+                cancel("block")
+                    .replace("DELI", "RECE")
+                    .replace(
+                        "</AcctOwnrTxId>",
+                        "</AcctOwnrTxId><SfkpgAcct><Id>fund/a</Id></SfkpgAcct>")))
         .map(Message::status)
         .containsExactly("Rjctd SAFE");
   }
@@ -334,7 +355,8 @@ class IsoLinkTest {
             .settlementDate(LATER.toString())
             .tradeDate("2026-12-02"));
     LiveNetwork.await(
-        "alder hears", () -> live.succeed("allegements --ledger alder --iso").contains("2026-12-02"));
+        "alder hears",
+        () -> live.succeed("allegements --ledger alder --iso").contains("2026-12-02"));
 
     Message alleged =
         valid(live.succeed("allegements --ledger alder --iso")).stream()
@@ -342,13 +364,17 @@ class IsoLinkTest {
             .findAny()
             .orElseThrow();
 
-    assertThat(List.of("SctiesMvmntTp", "Unit", "Amt", "CdtDbtInd", "SttlmDt/Dt/Dt", "RcvgSttlmPties//Nm"))
+    assertThat(
+            List.of(
+                "SctiesMvmntTp", "Unit", "Amt", "CdtDbtInd", "SttlmDt/Dt/Dt", "RcvgSttlmPties//Nm"))
         .map(alleged::at)
         .containsExactly("RECE", "7", "70.50", "DBIT", LATER.toString(), "birch");
     String marked = "<SttlmInstrPrcgAddtlDtls>ALLEGEMENT/%s</SttlmInstrPrcgAddtlDtls></TradDtls>";
     live.succeed(
         "instruct --ledger alder",
-        write(instruction("taken", SHARES.code()).replace("</TradDtls>", marked.formatted(alleged.at("TxId")))));
+        write(
+            instruction("taken", SHARES.code())
+                .replace("</TradDtls>", marked.formatted(alleged.at("TxId")))));
     LiveNetwork.await("it matches", () -> stateOf(BIRCH, "alleged").matching() == Matching.MATCHED);
     assertThat(live.succeed("allegements --ledger alder --iso")).doesNotContain("2026-12-02");
   }
@@ -372,7 +398,8 @@ class IsoLinkTest {
   private static List<Message> send(LedgerName ledger, String... messages) throws Exception {
     CommandRun run = live.run("send --ledger " + ledger, write(String.join("", messages)));
     List<Message> answers = valid(run.out());
-    boolean refuses = answers.stream().anyMatch(one -> one.status().matches("Rjctd.*|Dnd.*|.*QRJT"));
+    boolean refuses =
+        answers.stream().anyMatch(one -> one.status().matches("Rjctd.*|Dnd.*|.*QRJT"));
     assertThat(run.exitCode()).as(run.err()).isEqualTo(refuses ? 1 : 0);
     return answers;
   }
@@ -465,8 +492,10 @@ class IsoLinkTest {
     return live.client(ledger).lookUp(reference).join();
   }
 
-  private static void awaitSettled(LedgerName ledger, String reference) throws InterruptedException {
-    LiveNetwork.await(reference + " settles", () -> stateOf(ledger, reference).finishedAt() != null);
+  private static void awaitSettled(LedgerName ledger, String reference)
+      throws InterruptedException {
+    LiveNetwork.await(
+        reference + " settles", () -> stateOf(ledger, reference).finishedAt() != null);
     assertThat(stateOf(ledger, reference).status()).isEqualTo(InstructionStatus.SETTLED);
   }
 

@@ -39,7 +39,10 @@ final class IsoSchemas {
     if (!LOADED.containsKey(version.group(1))) {
       LOADED.put(version.group(1), load(version.group(1)));
     }
-    LOADED.get(version.group(1)).newValidator().validate(new StreamSource(new StringReader(document)));
+    LOADED
+        .get(version.group(1))
+        .newValidator()
+        .validate(new StreamSource(new StringReader(document)));
   }
 
   private static Schema load(String version) throws Exception {

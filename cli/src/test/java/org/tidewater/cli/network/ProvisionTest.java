@@ -1,6 +1,5 @@
 package org.tidewater.cli.network;
 
-import org.tidewater.cli.live.CommandRun;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +20,7 @@ import org.tidewater.cli.Tidewater;
 import org.tidewater.cli.layout.KeeperFolder;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.ProcessPlan;
+import org.tidewater.cli.live.CommandRun;
 import org.tidewater.harness.generate.Networks;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.network.topology.TopologyFile;

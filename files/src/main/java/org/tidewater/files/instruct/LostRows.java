@@ -1,6 +1,5 @@
 package org.tidewater.files.instruct;
 
-import org.tidewater.files.Shares;
 import static java.util.Objects.requireNonNull;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
@@ -14,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Share;
+import org.tidewater.files.Shares;
 
 /** A CSV file that instructs anew what a ledger has ended as lost. */
 public final class LostRows {
@@ -67,7 +67,9 @@ public final class LostRows {
         shares(block.securitiesAllocations(), block.securitiesAccount(), block.quantity());
     List<Share> paid = shares(block.cashAllocations(), block.cashAccount(), block.amount());
     List<Share> cash =
-        paid.size() == 1 && securities.size() > 1 ? Shares.spread(paid.getFirst(), securities) : paid;
+        paid.size() == 1 && securities.size() > 1
+            ? Shares.spread(paid.getFirst(), securities)
+            : paid;
     if (!paid.isEmpty() && !securities.isEmpty() && cash.size() != securities.size()) {
       return List.of();
     }

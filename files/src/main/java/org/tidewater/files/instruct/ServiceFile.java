@@ -36,7 +36,11 @@ public final class ServiceFile implements Messages.Reader {
     ServiceFile file = new ServiceFile();
     Encoding.checkMark(bytes, file.problems);
     Messages.read(
-        bytes, Stream.of(Kind.values()).map(Kind::message).toList(), List.of(), file.problems, file);
+        bytes,
+        Stream.of(Kind.values()).map(Kind::message).toList(),
+        List.of(),
+        file.problems,
+        file);
     if (file.header != null) {
       throw file.problems.stop(0, "no message follows the last header; put each before its own");
     }
@@ -72,7 +76,8 @@ public final class ServiceFile implements Messages.Reader {
     if (claim.total() != Total.COUNT) {
       problems.add(new Problem(0, "", claim.origin() + " is a sum, and these messages have none"));
     } else if (claim.readings().stream().noneMatch(stated -> stated.compareTo(count) == 0)) {
-      problems.add(new Problem(0, "", claim.origin() + " is not " + count + ", as its messages are"));
+      problems.add(
+          new Problem(0, "", claim.origin() + " is not " + count + ", as its messages are"));
     }
   }
 

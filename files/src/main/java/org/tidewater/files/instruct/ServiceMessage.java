@@ -1,6 +1,7 @@
 package org.tidewater.files.instruct;
 
 import static java.util.Objects.requireNonNull;
+
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;

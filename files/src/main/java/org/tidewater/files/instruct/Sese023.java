@@ -1,6 +1,5 @@
 package org.tidewater.files.instruct;
 
-import org.tidewater.files.iso.Priorities;
 import static java.util.Map.entry;
 
 import java.math.BigDecimal;
@@ -24,6 +23,7 @@ import org.tidewater.files.Problems;
 import org.tidewater.files.iso.Aliases;
 import org.tidewater.files.iso.Element;
 import org.tidewater.files.iso.Messages;
+import org.tidewater.files.iso.Priorities;
 
 /** What a settlement instruction, of any version, says in the terms of a ledger. */
 final class Sese023 {

@@ -31,8 +31,12 @@ final class Header {
       if (child.name().equals(COPY) && child.hasContent()) {
         faults.accept(
             COPY, Problems.quote(child.text()) + " marks the message as sent for information only");
-      } else if (namesKind && child.hasContent() && kinds.stream().noneMatch(child.text()::contains)) {
-        faults.accept(child.name(), Problems.quote(child.text()) + ": expected a " + String.join(" or ", kinds));
+      } else if (namesKind
+          && child.hasContent()
+          && kinds.stream().noneMatch(child.text()::contains)) {
+        faults.accept(
+            child.name(),
+            Problems.quote(child.text()) + ": expected a " + String.join(" or ", kinds));
       }
     }
   }

@@ -1,10 +1,10 @@
 package org.tidewater.files.iso;
 
-import org.tidewater.api.json.InstructionRequest.Share;
-import org.tidewater.api.json.InstructionRequest;
-import java.util.List;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.List;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.InstructionRequest.Share;
 import org.tidewater.protocol.value.SettlementDate;
 
 /** What an answer must know of the network's instruments and calendar. */

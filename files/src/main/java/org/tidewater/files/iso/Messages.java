@@ -1,7 +1,7 @@
 package org.tidewater.files.iso;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.stream.Collectors.joining;
+
 import com.ctc.wstx.api.WstxInputProperties;
 import com.ctc.wstx.exc.WstxLazyException;
 import com.ctc.wstx.stax.WstxInputFactory;
@@ -15,6 +15,7 @@ import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.files.Claim;
 import org.tidewater.files.Problem;
 import org.tidewater.files.Problems;
@@ -97,8 +98,7 @@ public final class Messages {
     }
   }
 
-  private void scan()
-      throws XMLStreamException {
+  private void scan() throws XMLStreamException {
     while (xml.hasNext()) {
       switch (xml.next()) {
         case XMLStreamConstants.DTD ->
@@ -112,7 +112,8 @@ public final class Messages {
     }
     wrappers.finish();
     if (number == 0) {
-      throw problems.stop(0, "there is no %s message (%s) in this XML".formatted(any(Kind::name), any(Kind::root)));
+      throw problems.stop(
+          0, "there is no %s message (%s) in this XML".formatted(any(Kind::name), any(Kind::root)));
     }
     // A header may end a file in which every message has its own behind it.
     if (beforeBareHeader == number && (headersLead || bareHeaders != number)) {
@@ -121,8 +122,7 @@ public final class Messages {
     }
   }
 
-  private void enter()
-      throws XMLStreamException {
+  private void enter() throws XMLStreamException {
     String name = xml.getLocalName();
     if (name.equals("Document")) {
       document();
@@ -152,8 +152,7 @@ public final class Messages {
   }
 
   /** All that a Document holds is taken for a message, so none of it is passed over. */
-  private void document()
-      throws XMLStreamException {
+  private void document() throws XMLStreamException {
     long before = number;
     for (int event = xml.next(); event != XMLStreamConstants.END_ELEMENT; event = xml.next()) {
       if (event == XMLStreamConstants.START_ELEMENT) {
@@ -194,11 +193,11 @@ public final class Messages {
   private boolean isOtherMessage() {
     String namespace = Objects.requireNonNullElse(xml.getNamespaceURI(), "");
     return MESSAGE_NAME.matcher(xml.getLocalName()).matches()
-        || (kinds.stream().noneMatch(kind -> namespace.contains(kind.name())) && BUSINESS_MESSAGE.matcher(namespace).find());
+        || (kinds.stream().noneMatch(kind -> namespace.contains(kind.name()))
+            && BUSINESS_MESSAGE.matcher(namespace).find());
   }
 
-  private void offer()
-      throws XMLStreamException {
+  private void offer() throws XMLStreamException {
     number++;
     elements = 0;
     String namespace = Objects.requireNonNullElse(xml.getNamespaceURI(), "");
@@ -211,7 +210,8 @@ public final class Messages {
           Problems.quote(message.name())
               + " of "
               + Problems.quote(namespace.substring(namespace.lastIndexOf(':') + 1));
-      problems.add(new Problem(number, "", "expected a " + any(Kind::name) + " message, not " + found));
+      problems.add(
+          new Problem(number, "", "expected a " + any(Kind::name) + " message, not " + found));
     }
   }
 

@@ -1,6 +1,7 @@
 package org.tidewater.files.iso;
 
 import static java.util.Objects.requireNonNull;
+
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.InstructionRequest;
@@ -13,11 +14,7 @@ import org.tidewater.api.json.InstructionRequest;
  * @param stated the terms that it says the instruction has
  */
 public record ServiceRequest(
-    @Nullable String messageId,
-    int place,
-    String reference,
-    Terms stated,
-    Asks asks) {
+    @Nullable String messageId, int place, String reference, Terms stated, Asks asks) {
   /** Each is null if the message does not state it. */
   public record Terms(
       InstructionRequest.@Nullable Side side,

@@ -1,14 +1,12 @@
 package org.tidewater.files.iso;
 
-import org.tidewater.files.Problem;
-import org.tidewater.files.FileException;
-import java.util.Map;
-import java.util.List;
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
@@ -21,6 +19,8 @@ import org.tidewater.api.json.Matching;
 import org.tidewater.api.json.NearMiss;
 import org.tidewater.api.json.SettlementFail;
 import org.tidewater.api.json.Waiting;
+import org.tidewater.files.FileException;
+import org.tidewater.files.Problem;
 
 /**
  * Writes a status advice, which reports processing, matching and settlement apart. Every reason is
@@ -132,7 +132,8 @@ public final class Sese024 {
     } else if (state.status() == InstructionStatus.LOST) {
       out.status("PrcgSts/Canc", "CANS", "lost: it was open when the ledger lost work");
     } else if (state.cancelRequested() && state.waiting() != null && !state.isDecided()) {
-      out.status("PrcgSts/PdgCxl",
+      out.status(
+          "PrcgSts/PdgCxl",
           OTHER,
           state.matching() == null
               ? "it is cancelled if this attempt fails"
@@ -260,14 +261,12 @@ public final class Sese024 {
   }
 
   private static String rejection(@Nullable String named, ErrorCode code) {
-    String field =
-        Objects.requireNonNullElse(named, "").replaceAll("_allocations.*", "_account");
+    String field = Objects.requireNonNullElse(named, "").replaceAll("_allocations.*", "_account");
     return switch (field) {
       case "reference" -> "REFE";
       case "securities_account" -> "SAFE";
       case "cash_account" -> "CASH";
-      case "deadline", "settlement_date" ->
-          code == ErrorCode.DEADLINE_TOO_NEAR ? "LATE" : "DDAT";
+      case "deadline", "settlement_date" -> code == ErrorCode.DEADLINE_TOO_NEAR ? "LATE" : "DDAT";
       case "party", "counterparty" -> "IEXE";
       default -> term(field);
     };

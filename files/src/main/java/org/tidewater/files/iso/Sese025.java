@@ -78,9 +78,12 @@ public final class Sese025 {
     Map<String, String> booked = new HashMap<>();
     stated.forEach(share -> booked.put(share.account(), "0"));
     market.cashAt(block, total).forEach(share -> booked.put(share.account(), share.amount()));
-    boolean areSameAccounts = securities.stream().allMatch(one -> booked.containsKey(one.account()));
+    boolean areSameAccounts =
+        securities.stream().allMatch(one -> booked.containsKey(one.account()));
     return (areSameAccounts ? securities : stated)
-        .stream().map(one -> new Share(one.account(), requireNonNull(booked.get(one.account())))).toList();
+        .stream()
+            .map(one -> new Share(one.account(), requireNonNull(booked.get(one.account()))))
+            .toList();
   }
 
   /** {@code allocation} names a part of a block, among all of this client's. */

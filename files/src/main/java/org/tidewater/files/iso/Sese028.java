@@ -1,7 +1,7 @@
 package org.tidewater.files.iso;
 
-import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.Allegement;
+import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest.Side;
 
 /** Writes an allegement. Its directions are those of the counterparty's own instruction. */

@@ -21,7 +21,8 @@ final class Sese031 {
           }
           switch (answer) {
             case ServiceAnswer.Done _ -> out.put("PrcgSts/Cmpltd", "");
-            case ServiceAnswer.Pending(_, var code, var why) -> out.status("PrcgSts/Pdg", code, why);
+            case ServiceAnswer.Pending(_, var code, var why) ->
+                out.status("PrcgSts/Pdg", code, why);
             case ServiceAnswer.Denied(_, var code, var why) -> out.status("PrcgSts/Dnd", code, why);
             case ServiceAnswer.Rejected(_, var code, var why) ->
                 out.status("PrcgSts/Rjctd", code, why);

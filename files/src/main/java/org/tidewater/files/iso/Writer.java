@@ -1,7 +1,5 @@
 package org.tidewater.files.iso;
 
-import org.tidewater.api.text.PartyCodes;
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -13,10 +11,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamWriter;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.text.PartyCodes;
 
 /** Writes messages as paths and values. Neighbouring paths share the elements that they can. */
 public final class Writer {

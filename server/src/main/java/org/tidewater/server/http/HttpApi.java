@@ -1,6 +1,5 @@
 package org.tidewater.server.http;
 
-import org.tidewater.server.http.message.MessageEndpoint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -44,6 +43,7 @@ import org.tidewater.server.http.control.RebuildEndpoints;
 import org.tidewater.server.http.control.RulebookEndpoints;
 import org.tidewater.server.http.control.UpgradeEndpoints;
 import org.tidewater.server.http.control.Upgrades;
+import org.tidewater.server.http.message.MessageEndpoint;
 import org.tidewater.server.http.read.ActionEndpoint;
 import org.tidewater.server.http.read.HistoryEndpoints;
 import org.tidewater.server.http.read.IsoReads;

@@ -20,8 +20,8 @@ import org.tidewater.server.memory.MemoryBudget;
 import org.tidewater.server.translate.Alarms;
 
 /**
- * Logs each change in a ledger's alarms, overdue locks and stalled links, a start that lasts, and a limit that has
- * outgrown the heap. Used on the loop.
+ * Logs each change in a ledger's alarms, overdue locks and stalled links, a start that lasts, and a
+ * limit that has outgrown the heap. Used on the loop.
  */
 public final class AlarmLog {
   private static final Logger LOG = LoggerFactory.getLogger(AlarmLog.class);

@@ -1,6 +1,5 @@
 package org.tidewater.server.translate;
 
-import org.tidewater.replica.answer.KeeperStatus;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -14,6 +13,7 @@ import org.tidewater.ledger.view.Health;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.answer.Fitness;
+import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.StoreStatus;
 
 /** All the alarms of a replica, by the names that its status, its metrics and its log give them. */

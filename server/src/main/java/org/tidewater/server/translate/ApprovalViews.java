@@ -1,6 +1,5 @@
 package org.tidewater.server.translate;
 
-import org.tidewater.protocol.value.Ticket;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -36,6 +35,7 @@ import org.tidewater.ledger.posting.Action;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.Ticket;
 
 /** The rule for approvals, and what waits under it, between the API's words and the ledger's. */
 public final class ApprovalViews {

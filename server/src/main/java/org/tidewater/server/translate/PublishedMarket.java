@@ -1,16 +1,17 @@
 package org.tidewater.server.translate;
 
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.ledger.command.Split;
-import org.tidewater.api.text.Decimals;
-import org.tidewater.api.json.InstructionRequest.Share;
-import org.tidewater.api.json.InstructionRequest;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
+
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.List;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.InstructionRequest.Share;
+import org.tidewater.api.text.Decimals;
 import org.tidewater.files.iso.Market;
+import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.rulebook.Rulebook;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.SettlementDate;
 
 /** The market as the depository has published it. */
@@ -25,7 +26,8 @@ public record PublishedMarket(Rulebook rules) implements Market {
     Split stated = requireNonNull(Orders.settle(block, rules.instruments()).cash());
     Asset currency = stated.asset();
     return stated.totalling(Decimals.parse(currency, matchedAmount).units()).allocations().stream()
-        .map(one -> new Share(one.account().value(), Decimals.format(currency, one.amount().units())))
+        .map(one ->
+            new Share(one.account().value(), Decimals.format(currency, one.amount().units())))
         .toList();
   }
 

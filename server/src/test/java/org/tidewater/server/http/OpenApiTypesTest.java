@@ -1,7 +1,5 @@
 package org.tidewater.server.http;
 
-import org.tidewater.api.json.PauseSettings;
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -22,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -29,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.json.PauseSettings;
 import tools.jackson.databind.JsonNode;
 
 /** Holds every JSON body of the OpenAPI document, at every depth, to the record that carries it. */
@@ -150,7 +150,9 @@ class OpenApiTypesTest {
       boolean isReply =
           schema.path("additionalProperties").asBoolean(false)
               && record != PauseSettings.Setting.class;
-      if (isRequired && isReply && component.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
+      if (isRequired
+          && isReply
+          && component.getAnnotatedType().isAnnotationPresent(Nullable.class)) {
         faults.add(place + ": " + field + " is required, but may be absent");
       }
     }

@@ -1,13 +1,12 @@
 package org.tidewater.server.http.caller;
 
-import org.tidewater.server.translate.Alarms;
-import org.tidewater.api.text.Remedies;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Wire;
+import org.tidewater.api.text.Remedies;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Field;
@@ -18,6 +17,7 @@ import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.server.config.Credential;
 import org.tidewater.server.memory.MemoryBudget;
+import org.tidewater.server.translate.Alarms;
 import org.tidewater.server.translate.Refusals;
 
 /** One replica behind the API, with those who may call it and those who follow it. */

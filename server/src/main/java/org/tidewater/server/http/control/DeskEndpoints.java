@@ -1,13 +1,13 @@
 package org.tidewater.server.http.control;
 
-import org.tidewater.api.json.Allegement;
-import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.tidewater.api.json.Allegement;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionPage;
 import org.tidewater.api.json.LockPage;

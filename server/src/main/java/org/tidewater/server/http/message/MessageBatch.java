@@ -40,7 +40,8 @@ final class MessageBatch {
   private static final int MOST = 25;
 
   /** A request, and what the books had for it. */
-  private record Found(ServiceRequest request, @Nullable Instruction instruction, MessageIds.Use use) {}
+  private record Found(
+      ServiceRequest request, @Nullable Instruction instruction, MessageIds.Use use) {}
 
   /** Either its answer is known already, or the ledger's result for its control gives it. */
   private record Step(
@@ -88,7 +89,8 @@ final class MessageBatch {
     List<ServiceRequest> unused =
         found.stream().filter(one -> one.use() == MessageIds.Use.NONE).map(Found::request).toList();
     Iterator<Result> results =
-        submit(steps.stream().map(Step::control).filter(Objects::nonNull).toList(), unused).iterator();
+        submit(steps.stream().map(Step::control).filter(Objects::nonNull).toList(), unused)
+            .iterator();
     List<ServiceAnswer> answers = new ArrayList<>();
     for (Step step : steps) {
       answers.add(step.answer() != null ? step.answer() : conclude(step, results.next()));
@@ -163,7 +165,10 @@ final class MessageBatch {
     boolean standsAsAsked =
         request.asks() instanceof ServiceRequest.Hold(boolean held)
             ? state.held() == held
-            : request.asks().equals(new ServiceRequest.Prioritise(Objects.requireNonNullElse(state.priority(), 0)));
+            : request
+                .asks()
+                .equals(
+                    new ServiceRequest.Prioritise(Objects.requireNonNullElse(state.priority(), 0)));
     return standsAsAsked || state.status().isFinal()
         ? ServiceAnswer.of(request, state)
         : new ServiceAnswer.Rejected(
@@ -178,7 +183,10 @@ final class MessageBatch {
     return switch (request.asks()) {
       case ServiceRequest.Hold(boolean held) ->
           new Control.Hold(
-              caller.client(), reference, held, revision(state == null ? null : state.holdRevision()));
+              caller.client(),
+              reference,
+              held,
+              revision(state == null ? null : state.holdRevision()));
       case ServiceRequest.Prioritise(int priority) ->
           new Control.Prioritise(
               caller.client(),
@@ -203,7 +211,8 @@ final class MessageBatch {
       return List.of();
     }
     List<Result> results =
-        switch (job.<List<Result>>visit(done -> caller.submit(entry, job::isAwaited, done)).join()) {
+        switch (job.<List<Result>>visit(done -> caller.submit(entry, job::isAwaited, done))
+            .join()) {
           case Answer.Ok<List<Result>>(List<Result> all) -> all;
           case Answer.Failed<List<Result>>(Failure failure) ->
               throw new ApiException(Refusals.of(failure));

@@ -94,7 +94,8 @@ public final class MessageEndpoint {
       return batch.carryOut();
     } catch (ApiException | CompletionException e) {
       ApiError error = ApiException.errorOf(e);
-      if (error == null || before.stream().allMatch(one -> one.kind() == ServiceRequest.Kind.QUERY)) {
+      if (error == null
+          || before.stream().allMatch(one -> one.kind() == ServiceRequest.Kind.QUERY)) {
         throw e;
       }
       throw new ApiException(

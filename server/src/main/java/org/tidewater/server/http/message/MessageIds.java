@@ -55,7 +55,8 @@ record MessageIds(ClientId client) {
         request.asks() instanceof ServiceRequest.Prioritise(int priority)
             ? "priority " + priority
             : "held " + ((ServiceRequest.Hold) request.asks()).held();
-    return String.join("\n", id(request), request.reference(), change, "" + request.stated().account());
+    return String.join(
+        "\n", id(request), request.reference(), change, "" + request.stated().account());
   }
 
   private static String digest(String text) {

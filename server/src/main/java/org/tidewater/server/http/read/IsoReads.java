@@ -1,15 +1,14 @@
 package org.tidewater.server.http.read;
 
-import org.tidewater.files.iso.Sese028;
-import org.tidewater.api.json.Allegement;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Instant;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.tidewater.api.json.Allegement;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.Consistency;
@@ -21,6 +20,7 @@ import org.tidewater.files.iso.Market;
 import org.tidewater.files.iso.Semt002;
 import org.tidewater.files.iso.Sese024;
 import org.tidewater.files.iso.Sese025;
+import org.tidewater.files.iso.Sese028;
 import org.tidewater.files.iso.Writer;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;

@@ -1,6 +1,5 @@
 package org.tidewater.server.http.side;
 
-import org.tidewater.protocol.value.Tree;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -9,6 +8,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.ledger.LedgerReader;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
@@ -101,7 +101,8 @@ public final class SideJob {
   }
 
   /** Only a read is stopped here. The log judges a write, and its answer says what was done. */
-  private <T> void readFresh(Set<Tree> trees, Function<LedgerReader, T> query, Consumer<Answer<T>> done) {
+  private <T> void readFresh(
+      Set<Tree> trees, Function<LedgerReader, T> query, Consumer<Answer<T>> done) {
     if (caller.isRevoked()) {
       throw new ApiException(Authenticator.invalidToken());
     }

@@ -1,7 +1,5 @@
 package org.tidewater.server.http.upload;
 
-import org.tidewater.files.iso.Writer;
-import org.tidewater.files.iso.Sese024;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
@@ -46,6 +44,8 @@ import org.tidewater.files.instruct.Declared;
 import org.tidewater.files.instruct.FileAnswers;
 import org.tidewater.files.instruct.InstructionFile;
 import org.tidewater.files.instruct.InstructionRow;
+import org.tidewater.files.iso.Sese024;
+import org.tidewater.files.iso.Writer;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
