@@ -29,7 +29,7 @@ A control that carried its message's id would remove the last two. It needs a ch
 - **An endpoint of its own.** `POST files` refuses a file whole, and answers in three formats. Requests are independent of each other, and are answered only in ISO 20022. So one file cannot yet mix a sese.023 with its cancel.
 - **A sound message in a refused file is not `Rjctd`.** The same reference may be open from an earlier file, and a back office would mark a live instruction as dead. It gets `RTRY`. For the same reason a failed query gets `QRJT`.
 - **A block's cash is confirmed as it was booked.** The largest allocation absorbs a difference within the tolerance, so the stated amounts would not add up to what was paid.
-- **Schemas.** ISO's files are not in the repository, so the tests derive a schema from Prowide's classes. That has the order, the required elements and the codes, but no lengths or patterns. `-Diso.schemas=FOLDER` uses ISO's own. No schema of sese.021 was at hand.
+- **Schemas.** ISO's files are not in the repository, so the tests derive a schema from Prowide's classes. That has the elements, their order and which are required, but no codes, lengths or patterns. `-Diso.schemas=FOLDER` uses ISO's own. No schema of sese.021 was at hand.
 
 ## What is left, in order
 

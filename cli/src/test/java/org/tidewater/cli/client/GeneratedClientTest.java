@@ -39,7 +39,7 @@ class GeneratedClientTest {
             Path.of(System.getProperty("java.home"), "bin/java").toString(),
             "-jar",
             GENERATOR.toAbsolutePath().toString()),
-        "generate -g typescript-fetch -i openapi.json -o generated");
+        "generate -g typescript-fetch -i openapi.json -o generated -p modelPropertyNaming=original");
     run(
         List.of(npm),
         "exec --yes --prefer-offline --package typescript@5.9.3 --"

@@ -97,9 +97,10 @@ class ConsoleMatchingTest extends ConsoleFixture {
   }
 
   @Test
-  void aDeskSeesBothValuesAndAmendsItsOwn() throws IOException {
+  void aTraderOfTheWholeLedgerSeesBothValuesAndAmendsItsOwn() throws IOException {
     birchBuys("disputed", 110);
-    desk("amending");
+    fund(ALDER, "amending/main");
+    signIn(ALDER, live.network().profile(ALDER).token());
     sellByName("disputed", "amending/main");
     browser.click("#instruct", "Instruct");
     browser.sees("#detail", "Unmatched", "Ours", "Theirs", "quantity", "100", "110");

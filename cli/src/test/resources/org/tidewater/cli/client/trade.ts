@@ -15,7 +15,7 @@ async function main() {
     quantity: '7',
     currency: 'USD',
     amount: '70.50',
-    securitiesAccount: env.ACCOUNT,
+    securities_account: env.ACCOUNT,
     deadline: new Date(Date.now() + 600_000),
   };
   const { ticket } = await seller.instruct({ ledger: 'alder', instructionRequest: { ...terms, side: 'deliver' } });
@@ -28,7 +28,7 @@ async function main() {
     do {
       await new Promise((resolve) => setTimeout(resolve, 100));
       state = await side.lookUp({ ledger, reference: 'generated', consistency: 'as_it_stands' });
-    } while (!state.finishedAt);
+    } while (!state.finished_at);
     console.log(ledger, state.status, state.instruction?.amount);
   }
 
