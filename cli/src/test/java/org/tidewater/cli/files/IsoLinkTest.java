@@ -386,7 +386,8 @@ class IsoLinkTest {
       IsoSchemas.validate(message);
     }
     for (String broken :
-        List.of(cancel("x").replace("Pmt>", "Payment>"), cancel("x").replace("<TxId>x</TxId>", ""))) {
+        List.of(
+            cancel("x").replace("Pmt>", "Payment>"), cancel("x").replace("<TxId>x</TxId>", ""))) {
       assertThatThrownBy(() -> IsoSchemas.validate(broken)).isInstanceOf(SAXException.class);
     }
   }

@@ -23,8 +23,8 @@ import javax.xml.validation.SchemaFactory;
 
 /**
  * Validates messages. ISO's own schemas are not in this repository, so each is derived from
- * Prowide's classes, which have the elements and their order, but no codes, lengths or
- * patterns. {@code -Diso.schemas=FOLDER} uses ISO's instead, where that folder has one.
+ * Prowide's classes, which have the elements and their order, but no codes, lengths or patterns.
+ * {@code -Diso.schemas=FOLDER} uses ISO's instead, where that folder has one.
  */
 final class IsoSchemas {
   private static final Pattern VERSION = Pattern.compile("xsd:(sese\\.[\\d.]+)");
