@@ -1,5 +1,6 @@
 package org.tidewater.cli.client;
 
+import org.tidewater.api.client.Connector;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -153,8 +154,12 @@ public final class CounterpartyCommand {
     public Integer call() throws IOException {
       NetworkFolder folder = new NetworkFolder(dir);
       Map<LedgerName, ClientProfile> profiles = new LinkedHashMap<>();
-      for (LedgerName name : Introductions.traders(TopologyFile.read(folder.topologyFile()))) {
-        profiles.put(name, folder.readProfile(name));
+      try (Connector connector = new Connector(1)) {
+        for (LedgerName name : Introductions.traders(TopologyFile.read(folder.topologyFile()))) {
+          // Like every procedure of an operator's, it works after a loss.
+          ClientProfile profile = folder.readProfile(name);
+          profiles.put(name, profile.inEpoch(connector.client(profile).credentials().whoAmI().join().epoch()));
+        }
       }
       Introductions.exchange(profiles.keySet(), name -> requireNonNull(profiles.get(name)));
       out().println(profiles.size() + " institutions have each other's cards");

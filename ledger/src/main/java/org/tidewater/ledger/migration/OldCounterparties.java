@@ -119,8 +119,8 @@ final class OldCounterparties {
       contact.keys().stream()
           .filter(OldContact.Key::isDoorOpen)
           .forEach(key -> unusedBoxes.add(key.door()));
-      if (contact.channel() instanceof OldContact.Channel channel) {
-        unusedBoxes.addAll(channel.granted());
+      if (contact.channel() != null) {
+        unusedBoxes.addAll(contact.channel().granted());
       }
     }
   }

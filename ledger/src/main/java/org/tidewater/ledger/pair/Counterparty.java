@@ -124,7 +124,8 @@ public final class Counterparty extends Row {
    */
   public boolean send(byte[] body) {
     Invariant.check(body.length <= BODY_BYTES, "a body does not fit in a note");
-    return contact().circuit instanceof Circuit circuit && circuit.send(body);
+    Circuit circuit = contact().circuit;
+    return circuit != null && circuit.send(body);
   }
 
   /** How many bodies it has yet to acknowledge. */

@@ -167,7 +167,8 @@ final class Trunks {
     for (Trunk trunk : all) {
       doorsMillis = post.context.nowMillis() + 1;
       trunk.isDoorOpen = false;
-      if (trunk.channel instanceof Channel channel) {
+      Channel channel = trunk.channel;
+      if (channel != null) {
         channel.loseBoxes();
         channel.advanceSoon();
       }
