@@ -1,6 +1,5 @@
 package org.tidewater.cli.client;
 
-import org.tidewater.api.client.Connector;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.ClientProfile;
+import org.tidewater.api.client.Connector;
 import org.tidewater.api.client.CounterpartyClient;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.ApiError;
@@ -158,7 +158,9 @@ public final class CounterpartyCommand {
         for (LedgerName name : Introductions.traders(TopologyFile.read(folder.topologyFile()))) {
           // Like every procedure of an operator's, it works after a loss.
           ClientProfile profile = folder.readProfile(name);
-          profiles.put(name, profile.inEpoch(connector.client(profile).credentials().whoAmI().join().epoch()));
+          profiles.put(
+              name,
+              profile.inEpoch(connector.client(profile).credentials().whoAmI().join().epoch()));
         }
       }
       Introductions.exchange(profiles.keySet(), name -> requireNonNull(profiles.get(name)));
