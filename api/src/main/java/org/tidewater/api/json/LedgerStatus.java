@@ -2,7 +2,9 @@ package org.tidewater.api.json;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.text.Remedies;
 
 /**
  * One replica's own view of itself and its ledger.
@@ -68,6 +70,20 @@ public record LedgerStatus(
 
   public boolean isLeader() {
     return role == Phase.LEADER;
+  }
+
+  /** The cause and the remedy, if this replica waits for others before its ledger has a leader. */
+  public Optional<String> whyLeaderless() {
+    boolean waits =
+        leader == null
+            && role != Phase.DIVERGED
+            && (keeper == null
+                || (keeper.state() != Cover.State.LOADING && keeper.state() != Cover.State.HALTED));
+    String remedy =
+        role == Phase.PROBING ? Remedies.ofRestart(ledger, replica) : Remedies.ofNoLeader(ledger);
+    return waits && !alarms.containsKey("halted")
+        ? Optional.of("replica " + replica + " " + remedy)
+        : Optional.empty();
   }
 
   public boolean isCaughtUp() {

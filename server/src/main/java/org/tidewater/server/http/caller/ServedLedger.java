@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Wire;
+import org.tidewater.api.text.Remedies;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Field;
@@ -16,6 +17,7 @@ import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.server.config.Credential;
 import org.tidewater.server.memory.MemoryBudget;
+import org.tidewater.server.translate.Alarms;
 import org.tidewater.server.translate.Refusals;
 
 /** One replica behind the API, with those who may call it and those who follow it. */
@@ -92,7 +94,7 @@ public final class ServedLedger {
   /** Null if it has caught up, knows a leader that waits for no parent, and is not frozen. */
   public @Nullable ApiError whyNotReady() {
     if (!hasLeader()) {
-      return Refusals.of(Failure.UNAVAILABLE);
+      return whyLeaderless();
     }
     Failure unfit = replica.fitness().refusal();
     LedgerReader books = replica.inspect();
@@ -102,6 +104,19 @@ public final class ServedLedger {
       return Refusals.of(Refusal.FROZEN, Field.NONE);
     }
     return replica.isOpen() ? whyClosed(books) : STARTING;
+  }
+
+  private ApiError whyLeaderless() {
+    ReplicaStatus status = replica.status();
+    String ledger = replica.name().value();
+    if (Alarms.awaitsOthers(replica)) {
+      String remedy = Remedies.ofRestart(ledger, status.replica());
+      return ApiError.of(ErrorCode.UNAVAILABLE, null, "this replica " + remedy);
+    }
+    boolean wasServing = replica.fitness().isCaughtUp() && status.leader().isEmpty();
+    return wasServing
+        ? ApiError.of(ErrorCode.UNAVAILABLE, null, "this replica " + Remedies.ofNoLeader(ledger))
+        : Refusals.of(Failure.UNAVAILABLE);
   }
 
   /** Never a 429, which a client would wait out and a supervisor might take for health. */
