@@ -42,13 +42,14 @@ HAS_NAMESPACES = subprocess.run(OWN_LOOPBACK + "true", shell=True, capture_outpu
 COMPUTING = {"simulator": 6, "replica": 4, "ledger": 4}
 
 # Their tests that are tagged "alone" are a part of their own, with so many cores for one JVM.
-ALONE = {"cli": 4, "rigs": 4, "server": 4}
+ALONE = {"rigs": 4, "server": 4, "cli": 1}
 
 # The shares of cli's tests, of five to seven minutes each, with their cores. Each has one JVM, because
 # a network that is starting would starve another on the same cores. The last has all that the others leave.
 CLI = {
     "disasters": (3, "operate/Disaster*", "operate/Rebuild*"),
-    "runbooks": (3, "operate/Runbooks*", "operate/PackedProcesses*"),
+    "runbooks": (3, "operate/Runbooks*"),
+    "processes": (3, "operate/PackedProcesses*", "operate/ObjectStore*", "operate/MissingPeer*"),
     "operate": (3, "operate/*"),
     "membership": (4, "membership/Membership*", "membership/TwoMachinesGone*"),
     "members": (3, "membership/*", "audit/*"),

@@ -177,7 +177,13 @@ public final class LiveNetwork implements AutoCloseable {
 
   /** Starts trading both ways between two institutions, and returns once some has settled. */
   public Trading trade(LedgerName one, LedgerName other) throws InterruptedException {
-    Trading trading = new Trading(this, one, other);
+    return trade(one, other, Duration.ofSeconds(60));
+  }
+
+  /** The same, with each trade's deadline so far ahead. */
+  public Trading trade(LedgerName one, LedgerName other, Duration timeToSettle)
+      throws InterruptedException {
+    Trading trading = new Trading(this, one, other, timeToSettle);
     trading.awaitMoreSettled();
     return trading;
   }

@@ -33,7 +33,6 @@ public final class Trading implements AutoCloseable {
   public static final String REFERENCE = "background-deal-";
 
   private static final int TRADERS = 8;
-  private static final Duration DEADLINE = Duration.ofSeconds(60);
   private static final Duration PAUSE = Duration.ofMillis(40);
 
   /** One trade. A side has no outcome if it was refused, or never instructed. */
@@ -52,6 +51,7 @@ public final class Trading implements AutoCloseable {
   }
 
   private final LiveNetwork live;
+  private final Duration timeToSettle;
   private final List<Books> opening;
   private final JobGroup traders = new JobGroup();
   private final Queue<Deal> deals = new ConcurrentLinkedQueue<>();
@@ -59,8 +59,9 @@ public final class Trading implements AutoCloseable {
   private final AtomicLong newestSettled = new AtomicLong();
   private volatile boolean stopping;
 
-  Trading(LiveNetwork live, LedgerName one, LedgerName other) {
+  Trading(LiveNetwork live, LedgerName one, LedgerName other, Duration timeToSettle) {
     this.live = live;
+    this.timeToSettle = timeToSettle;
     opening = live.books();
     for (int trader = 0; trader < TRADERS; trader++) {
       LedgerName seller = trader % 2 == 0 ? one : other;
@@ -110,7 +111,7 @@ public final class Trading implements AutoCloseable {
     String reference = REFERENCE + UUID.randomUUID().toString().substring(0, 18);
     long quantity = 1 + number % 97;
     long amount = 100 + number % 1_009;
-    Instant deadline = Instant.now().plus(DEADLINE);
+    Instant deadline = Instant.now().plus(timeToSettle);
     Function<InstructionRequest.Builder, InstructionRequest> terms =
         side -> side.leg(SHARES, quantity, ACCOUNT).leg(CASH, amount, ACCOUNT).build();
 

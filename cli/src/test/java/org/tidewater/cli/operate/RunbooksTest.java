@@ -8,6 +8,7 @@ import static org.tidewater.cli.live.LiveNetwork.BIRCH;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.cli.layout.NetworkFolder;
@@ -39,9 +41,14 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Ticket;
 
 /** An operator's runbooks, as written, on running processes and while two institutions trade. */
-@Timeout(300)
+@Timeout(RunbooksTest.TIMEOUT_SECONDS)
 @SuppressWarnings("NullAway.Init")
 class RunbooksTest {
+  static final int TIMEOUT_SECONDS = 300;
+
+  /** A ledger is down while a dozen JVMs start, so the trades that wait must outlast the test. */
+  private static final String OUTAGE = "outage";
+
   private static final LedgerName CUSTODIAN = new LedgerName("harbor-custody");
   private static final Pattern LEADS = Pattern.compile("(?m)^tidewater_replica_leader\\S* 1");
   private static final Pattern METRIC = Pattern.compile("tidewater_\\w+");
@@ -63,9 +70,12 @@ class RunbooksTest {
   }
 
   @BeforeEach
-  void startTrading() throws IOException, InterruptedException {
+  void startTrading(TestInfo test) throws IOException, InterruptedException {
     terminal = new Terminal(folder);
-    trading = live.trade(ALDER, BIRCH);
+    trading =
+        test.getTags().contains(OUTAGE)
+            ? live.trade(ALDER, BIRCH, Duration.ofSeconds(TIMEOUT_SECONDS))
+            : live.trade(ALDER, BIRCH);
   }
 
   @AfterEach
@@ -188,9 +198,8 @@ class RunbooksTest {
     assertThat(folder.resolve("backups/alder-000002.twb")).isNotEmptyFile();
   }
 
-  /** Alone, because the whole runbook must fit within the deadlines of the trades beside it. */
   @Test
-  @Tag("alone")
+  @Tag(OUTAGE)
   void aCurrentBackupGoesOnOnceEveryNeighbourHasConfirmed()
       throws IOException, InterruptedException {
     String issue = "credential issue --ledger alder --role trader --account growth --out";
@@ -246,9 +255,8 @@ class RunbooksTest {
     assertThat(live.succeed("follow --ledger alder --count 2 --after " + last)).hasLineCount(2);
   }
 
-  /** Alone, for the same reason. */
   @Test
-  @Tag("alone")
+  @Tag(OUTAGE)
   void anOldBackupStaysFrozenUntilTheLaterDisksAreBack() throws IOException, InterruptedException {
     follow("backups", "Back up");
     assertThat(live.succeed("restore --check --from", backup()))
@@ -269,7 +277,6 @@ class RunbooksTest {
     live.succeed("audit verify", export);
 
     follow("backups", "If it is behind");
-    // On a slow machine, two outages on end would outlast the deadlines of the trades that wait.
     live.adoptProcesses();
     live.awaitWhole();
     trading.awaitMoreSettled();
