@@ -14,6 +14,8 @@ import java.util.Locale;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.ClientProfile;
@@ -43,6 +45,9 @@ final class Wipe implements Scenario {
 
   /** As long as the longest attempt, with some slack. */
   private static final long CATCHING_UP_MILLIS = 15_000;
+
+  private static final int STEPS_ARE_LEFT = 1;
+  private static final Pattern RESUME = Pattern.compile("tidewater resume .* (--postings-days .*)");
 
   private final LedgerName ledger;
   private final boolean withKeeper;
@@ -156,8 +161,18 @@ final class Wipe implements Scenario {
       tidewater(network, out, "recover");
     }
     if (withKeeper || isCashRoot) {
-      tidewater(network, out, "resume", "--confirm-cards");
+      resume(network, out);
     }
+  }
+
+  /** Only as next-step says, so the run fails if a loss has left the ledger open. */
+  private void resume(LocalNetwork network, Consumer<String> out) throws IOException {
+    String said = execute(network, out, STEPS_ARE_LEFT, "next-step");
+    Matcher command = RESUME.matcher(said);
+    if (!said.startsWith("Next: " + ledger + " is drained") || !command.find()) {
+      throw new IOException(ledger + " did not come back drained from its loss");
+    }
+    tidewater(network, out, ("resume " + command.group(1)).split(" ", -1));
   }
 
   private long funds() {
@@ -167,8 +182,14 @@ final class Wipe implements Scenario {
         .count();
   }
 
-  /** Returns what the command printed. */
   private String tidewater(LocalNetwork network, Consumer<String> out, String... command)
+      throws IOException {
+    return execute(network, out, 0, command);
+  }
+
+  /** Returns what the command printed. */
+  private String execute(
+      LocalNetwork network, Consumer<String> out, int wantedStatus, String... command)
       throws IOException {
     List<String> words = new ArrayList<>(List.of(command));
     words.addAll(List.of("--ledger", ledger.value(), "--dir", network.folder().path().toString()));
@@ -180,7 +201,7 @@ final class Wipe implements Scenario {
             .setErr(new PrintWriter(said))
             .execute(words.toArray(String[]::new));
     said.toString().lines().forEach(line -> out.accept("    " + line));
-    if (status != 0) {
+    if (status != wantedStatus) {
       throw new IOException(
           ledger + " did not come back: '" + command[0] + "' exited with " + status);
     }
