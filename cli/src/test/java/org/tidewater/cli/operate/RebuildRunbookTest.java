@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,8 +44,6 @@ import org.tidewater.protocol.value.LedgerName;
 @SuppressWarnings("NullAway.Init")
 class RebuildRunbookTest {
   private static final Pattern HASH = Pattern.compile("(?m)^[0-9a-f]{64}");
-  private static final Instant DEADLINE =
-      Instant.now().plusSeconds(3_600).truncatedTo(ChronoUnit.SECONDS);
   private static final String DESK = " --profile growth-desk.json";
   private static final String RESTORED_DESK = " --profile growth-desk-restored.json";
   private static final String BALANCES = "balances --ledger alder ";
@@ -53,21 +52,20 @@ class RebuildRunbookTest {
   private static final String REFUSED_MOVE =
       "move --ledger alder --reference refused --from growth/a --to growth/b --asset USD --amount 1";
 
+  private final Instant deadline = Instant.now().plusSeconds(3_600).truncatedTo(ChronoUnit.SECONDS);
+
   /** It is run again after the loss, with the whole ledger's profile. */
-  private static final List<String> SCRIPT =
-      List.of(REFUSED_MOVE, PAID + DEADLINE, "cancel --ledger alder held");
+  private final List<String> script =
+      List.of(REFUSED_MOVE, PAID + deadline, "cancel --ledger alder held");
 
   @TempDir Path folder;
-  private LiveNetwork live;
-  private Terminal terminal;
+  @AutoClose private LiveNetwork live;
+  @AutoClose private Terminal terminal;
 
   @Test
   void anOldBackupIsRebuiltAndItsSuspenseClaimedOrAllocated() throws Exception {
-    try (LiveNetwork _ =
-            live =
-                LiveNetwork.start(
-                    folder.resolve(NetworkFolder.DEFAULT), Networks.tiny(), Settings.DEFAULT);
-        Terminal _ = terminal = new Terminal(folder)) {
+    live = LiveNetwork.start(folder.resolve(NetworkFolder.DEFAULT), Networks.tiny(), Settings.DEFAULT);
+    terminal = new Terminal(folder);
       trade();
       workBeforeTheBackup();
       follow("backups", "Back up");
@@ -103,7 +101,6 @@ class RebuildRunbookTest {
       trade();
 
       recoverFromAKeeperThatWasBehind();
-    }
   }
 
   private void workBeforeTheBackup() throws IOException {
@@ -120,7 +117,7 @@ class RebuildRunbookTest {
     writeSales("friday.csv", "bought-later", "never-bought");
     tidewater("instruct friday.csv" + DESK);
     InstructionRequest owed =
-        InstructionRequest.receive("held", DEADLINE).leg(CASH, 7_00, ACCOUNT).build();
+        InstructionRequest.receive("held", deadline).leg(CASH, 7_00, ACCOUNT).build();
     String ticket = live.client(BIRCH).instruct(owed).join().ticket();
     live.succeed(
         "transfer --ledger alder --reference held --from growth/a --asset USD --amount 7 --hold --ticket",
@@ -132,7 +129,7 @@ class RebuildRunbookTest {
     tidewater("instruct monday.csv" + DESK);
     buy("sold", "growth-desk.json");
     buy("bought-later", "growth-desk.json");
-    live.succeed(PAID + DEADLINE);
+    live.succeed(PAID + deadline);
     String ticket = live.client(ALDER).lookUp("paid").join().ticket();
     live.succeed(
         "transfer --ledger birch --asset USD --amount 3 --wait --from " + ACCOUNT + " --ticket",
@@ -165,7 +162,7 @@ class RebuildRunbookTest {
 
   private void assertNothingOldActs() {
     String before = live.succeed(BALANCES + "growth --as-it-stands");
-    for (String line : SCRIPT) {
+    for (String line : script) {
       assertThat(live.fail(line)).containsPattern("lost its changes from 2.* to 2.*books_lost");
     }
     assertThat(live.fail("release --ledger alder held")).contains("lost", "nothing changed");
@@ -190,7 +187,7 @@ class RebuildRunbookTest {
         .containsPattern("bought-later +settled")
         .containsPattern("never-bought +lost");
     assertThat(live.fail(PAID + "10m --claim")).contains("not from now");
-    assertThat(live.succeed(PAID + DEADLINE + " --claim")).contains("settled");
+    assertThat(live.succeed(PAID + deadline + " --claim")).contains("settled");
     assertThat(live.succeed("lookup --ledger alder held")).contains("lost");
     assertThat(tidewater("advice never-bought" + RESTORED_DESK)).contains("CANS", "lost");
   }
@@ -253,7 +250,7 @@ class RebuildRunbookTest {
         new StringBuilder(
             "reference,side,isin,quantity,amount,currency,deadline,securities_account\n");
     for (String reference : references) {
-      rows.append("%s,deliver,%s,2,5.00,USD,%s,growth/a\n".formatted(reference, SHARES, DEADLINE));
+      rows.append("%s,deliver,%s,2,5.00,USD,%s,growth/a\n".formatted(reference, SHARES, deadline));
     }
     Files.writeString(folder.resolve(file), rows);
   }
@@ -262,7 +259,7 @@ class RebuildRunbookTest {
     String lookUp = "lookup --json --profile " + folder.resolve(profile) + " " + reference;
     String ticket = Json.MAPPER.readTree(live.succeed(lookUp)).get("ticket").asString();
     InstructionRequest.Builder purchase =
-        InstructionRequest.receive(reference, DEADLINE).ticket(ticket);
+        InstructionRequest.receive(reference, deadline).ticket(ticket);
     live.client(BIRCH)
         .instruct(purchase.leg(SHARES, 2, ACCOUNT).leg(CASH, 5_00, ACCOUNT).build())
         .join();

@@ -56,7 +56,7 @@ public final class Grants {
         account(grant.subtree()),
         Instant.ofEpochMilli(issued.issuedMillis()),
         issued.isRevoked() ? Instant.ofEpochMilli(issued.revokedMillis()) : null,
-        issued.isRevoked() && issued.revokedMillis() == known.restoredMillis() ? true : null,
+        (issued.isRevoked() && issued.revokedMillis() == known.restoredMillis()) ? true : null,
         token);
   }
 

@@ -34,10 +34,10 @@ import org.tidewater.protocol.value.Asset;
 @Timeout(60)
 class EpochApiTest {
   private static final Asset SHARES = Asset.of(ApiRig.ISIN);
-  private static final Instant DEADLINE = Instant.now().plusSeconds(3_600);
-  private static final byte[] FILE =
+  private final Instant deadline = Instant.now().plusSeconds(3_600);
+  private final byte[] file =
       "reference,side,isin,quantity,amount,currency,deadline,securities_account\nnew,receive,%s,5,,,%s,a\n"
-          .formatted(ApiRig.ISIN, DEADLINE)
+          .formatted(ApiRig.ISIN, deadline)
           .getBytes(UTF_8);
 
   private ApiRig rig;
@@ -81,7 +81,7 @@ class EpochApiTest {
         .extracting(ApiRig::code)
         .containsOnly(ErrorCode.BOOKS_LOST);
     for (String dryRun : List.of("true", "false")) {
-      FileClient.Answer answer = other.files().upload(FILE, Map.of("dry_run", dryRun)).join();
+      FileClient.Answer answer = other.files().upload(file, Map.of("dry_run", dryRun)).join();
       assertThat(answer.text()).contains("books_lost", "\"retry\":false");
     }
 
@@ -94,11 +94,11 @@ class EpochApiTest {
     assertThat(ApiRig.code(current.claim(receipt("new")))).isEqualTo(ErrorCode.NOT_FOUND);
     assertThat(ApiRig.code(first(current.claim(List.of(receipt("new"))))))
         .isEqualTo(ErrorCode.NOT_FOUND);
-    assertThat(current.files().claim(FILE, Map.of()).join().notFound()).isEqualTo(1);
+    assertThat(current.files().claim(file, Map.of()).join().notFound()).isEqualTo(1);
     assertThat(current.claim(receipt("known")).join().created()).isFalse();
 
     assertThat(current.credentials().whoAmI().join().loss()).isNull();
-    assertThat(current.files().upload(FILE, Map.of()).join().text()).contains("\"created\":true");
+    assertThat(current.files().upload(file, Map.of()).join().text()).contains("\"created\":true");
   }
 
   @ParameterizedTest
@@ -114,8 +114,8 @@ class EpochApiTest {
     }
   }
 
-  private static InstructionRequest receipt(String reference) {
-    return InstructionRequest.receive(reference, DEADLINE).leg(SHARES, 5, "a").build();
+  private InstructionRequest receipt(String reference) {
+    return InstructionRequest.receive(reference, deadline).leg(SHARES, 5, "a").build();
   }
 
   private static CompletableFuture<Receipt> first(
