@@ -30,6 +30,7 @@ import org.tidewater.cli.client.OpenCommand;
 import org.tidewater.cli.client.PrioritiseCommand;
 import org.tidewater.cli.client.RedeemCommand;
 import org.tidewater.cli.client.ReleaseCommand;
+import org.tidewater.cli.client.SendCommand;
 import org.tidewater.cli.client.StatementCommand;
 import org.tidewater.cli.client.TransferCommand;
 import org.tidewater.cli.client.UnmatchedCommand;
@@ -119,6 +120,7 @@ final class Commands {
                   ReleaseCommand.class,
                   PrioritiseCommand.class,
                   CancelCommand.class,
+                  SendCommand.class,
                   AdviceCommand.class)),
           new Group(
               "Approve, and see who did what",
@@ -203,12 +205,19 @@ final class Commands {
   }
 
   private static String list(List<CommandGroup> groups) {
+    int width =
+        groups.stream()
+            .flatMap(group -> group.commands().stream())
+            .mapToInt(type -> type.getAnnotation(Command.class).name().length())
+            .max()
+            .orElseThrow();
     StringBuilder text = new StringBuilder();
     for (CommandGroup group : groups) {
       text.append("%n%s:%n".formatted(group.heading()));
       for (Class<?> type : group.commands()) {
         Command command = type.getAnnotation(Command.class);
-        text.append("  %-14s%s%n".formatted(command.name(), command.description()[0]));
+        String name = command.name() + " ".repeat(width - command.name().length());
+        text.append("  %s  %s%n".formatted(name, command.description()[0]));
       }
     }
     return text.toString();

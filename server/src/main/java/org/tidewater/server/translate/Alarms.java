@@ -13,6 +13,7 @@ import org.tidewater.ledger.view.Health;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.answer.Fitness;
+import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.StoreStatus;
 
 /** All the alarms of a replica, by the names that its status, its metrics and its log give them. */
@@ -54,6 +55,12 @@ public final class Alarms {
     SortedMap<String, Long> alarms = all(replica, health);
     alarms.values().removeIf(count -> count == 0);
     return alarms;
+  }
+
+  /** Whether it has started, and does not yet have the answers that would let it take part. */
+  public static boolean awaitsOthers(Replica replica) {
+    return (replica.fitness() == Fitness.PROBING || replica.fitness() == Fitness.WITH_KEEPER)
+        && replica.keeper().state() != KeeperStatus.State.LOADING;
   }
 
   /** Of the limits at which a ledger refuses its own clients. */
