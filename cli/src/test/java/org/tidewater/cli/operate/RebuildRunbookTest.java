@@ -64,43 +64,42 @@ class RebuildRunbookTest {
 
   @Test
   void anOldBackupIsRebuiltAndItsSuspenseClaimedOrAllocated() throws Exception {
-    live = LiveNetwork.start(folder.resolve(NetworkFolder.DEFAULT), Networks.tiny(), Settings.DEFAULT);
+    live =
+        LiveNetwork.start(folder.resolve(NetworkFolder.DEFAULT), Networks.tiny(), Settings.DEFAULT);
     terminal = new Terminal(folder);
-      trade();
-      workBeforeTheBackup();
-      follow("backups", "Back up");
-      workThatWillBeLost();
-      String before = live.succeed(BALANCES + ACCOUNT);
-      assertThat(live.succeed("rebuild --ledger alder")).contains("Nothing was rebuilt");
-      assertThat(live.succeed("next-step --ledger alder")).contains("nothing is left to do");
+    trade();
+    workBeforeTheBackup();
+    follow("backups", "Back up");
+    workThatWillBeLost();
+    String before = live.succeed(BALANCES + ACCOUNT);
+    assertThat(live.succeed("rebuild --ledger alder")).contains("Nothing was rebuilt");
+    assertThat(live.succeed("next-step --ledger alder")).contains("nothing is left to do");
 
-      restoreAndRebuild();
-      assertThat(steps(ALDER))
-          .extracting(Step.Document::step)
-          .containsExactly(Kind.DRAINED, Kind.TOKENS, Kind.CLAIMS, Kind.SUSPENSE, Kind.ANEW);
-      assertThat(live.fail("resume --ledger alder")).contains("--confirm-cards");
-      assertThat(take(ALDER, Kind.DRAINED))
-          .contains("is resumed")
-          .doesNotContain("drops no posting");
-      follow("backups", "Let the desks back in");
-      assertThat(take(ALDER, Kind.TOKENS)).contains("auditor").doesNotContain("growth-desk");
-      live.succeed("open --ledger alder growth/b");
+    restoreAndRebuild();
+    assertThat(steps(ALDER))
+        .extracting(Step.Document::step)
+        .containsExactly(Kind.DRAINED, Kind.TOKENS, Kind.CLAIMS, Kind.SUSPENSE, Kind.ANEW);
+    assertThat(live.fail("resume --ledger alder")).contains("--confirm-cards");
+    assertThat(take(ALDER, Kind.DRAINED)).contains("is resumed").doesNotContain("drops no posting");
+    follow("backups", "Let the desks back in");
+    assertThat(take(ALDER, Kind.TOKENS)).contains("auditor").doesNotContain("growth-desk");
+    live.succeed("open --ledger alder growth/b");
 
-      assertNothingOldActs();
-      claim();
-      allocateTheRest();
-      assertThat(live.succeed(BALANCES + ACCOUNT)).isEqualTo(before);
-      assertThat(live.succeed(BALANCES + "growth/a"))
-          .containsPattern("USD +113.00 ")
-          .containsPattern(SHARES + " +96 ");
-      instructAnew();
-      live.succeed("clear-alarms --ledger alder");
-      assertThat(live.succeed("next-step --ledger alder")).contains("nothing is left to do");
-      assertNothingOldActs();
-      live.renewProfile(ALDER);
-      trade();
+    assertNothingOldActs();
+    claim();
+    allocateTheRest();
+    assertThat(live.succeed(BALANCES + ACCOUNT)).isEqualTo(before);
+    assertThat(live.succeed(BALANCES + "growth/a"))
+        .containsPattern("USD +113.00 ")
+        .containsPattern(SHARES + " +96 ");
+    instructAnew();
+    live.succeed("clear-alarms --ledger alder");
+    assertThat(live.succeed("next-step --ledger alder")).contains("nothing is left to do");
+    assertNothingOldActs();
+    live.renewProfile(ALDER);
+    trade();
 
-      recoverFromAKeeperThatWasBehind();
+    recoverFromAKeeperThatWasBehind();
   }
 
   private void workBeforeTheBackup() throws IOException {
