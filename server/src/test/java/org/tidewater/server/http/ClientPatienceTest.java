@@ -163,7 +163,7 @@ class ClientPatienceTest {
   @CsvSource({"429 Too Many Requests, 1", "503 Service Unavailable, 3"})
   void aGatewaysRetryAfterIsWaitedOut(String status, int triesAtOnce) throws Exception {
     AtomicInteger tries = new AtomicInteger();
-    String later = "HTTP/1.1 %s\r\nretry-after: 8\r\ncontent-length: 6\r\n\r\n<html>";
+    String later = "HTTP/1.1 " + status + "\r\nretry-after: 8\r\ncontent-length: 6\r\n\r\n<html>";
     LedgerClient client =
         serve(
             ClientOptions.DEFAULT,
@@ -172,7 +172,7 @@ class ClientPatienceTest {
                     channel,
                     0,
                     path.contains("events") && tries.incrementAndGet() <= triesAtOnce
-                        ? later.formatted(status)
+                        ? later
                         : OK + NO_EVENTS));
 
     CompletableFuture<?> read = client.events(0, 1);
