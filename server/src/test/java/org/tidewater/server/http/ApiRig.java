@@ -149,7 +149,10 @@ final class ApiRig implements AutoCloseable {
         "csd", addresses.stream().map(Address::toString).toList(), caFile, OPERATOR);
   }
 
-  /** A path is under the ledger "csd" unless it starts with a slash. {@code headers} are names and values in turn. */
+  /**
+   * A path is under the ledger "csd" unless it starts with a slash. {@code headers} are names and
+   * values in turn.
+   */
   HttpResponse<String> send(
       String token, String method, String path, String body, String... headers)
       throws IOException, InterruptedException {
