@@ -48,12 +48,12 @@ import org.xml.sax.SAXException;
 /** A back office's conversation with a running network. Every answer is held to its schema. */
 @Timeout(300)
 class IsoLinkTest {
-  private static final LocalDate LATER = SettlementDay.of(Instant.now()).plusDays(3);
   private static final String HOLD = "<HldInd><Ind>true</Ind></HldInd>";
   private static final String RELEASE = "<HldInd><Ind>false</Ind></HldInd>";
 
   @TempDir static Path folder;
   @AutoClose private static LiveNetwork live;
+  private static LocalDate later;
 
   /** One message that the ledger wrote. */
   private record Message(String xml) {
@@ -87,6 +87,7 @@ class IsoLinkTest {
 
   @BeforeAll
   static void start() throws IOException, InterruptedException {
+    later = SettlementDay.of(Instant.now()).plusDays(3);
     live = LiveNetwork.start(folder.resolve("network"));
     live.succeed("counterparty exchange --dir " + live.network().folder().path());
   }
@@ -352,7 +353,7 @@ class IsoLinkTest {
             .against(CASH, 70_50)
             .byName("alder")
             .commonId("alleged")
-            .settlementDate(LATER.toString())
+            .settlementDate(later.toString())
             .tradeDate("2026-12-02"));
     LiveNetwork.await(
         "alder hears",
@@ -368,13 +369,15 @@ class IsoLinkTest {
             List.of(
                 "SctiesMvmntTp", "Unit", "Amt", "CdtDbtInd", "SttlmDt/Dt/Dt", "RcvgSttlmPties//Nm"))
         .map(alleged::at)
-        .containsExactly("RECE", "7", "70.50", "DBIT", LATER.toString(), "birch");
-    String marked = "<SttlmInstrPrcgAddtlDtls>ALLEGEMENT/%s</SttlmInstrPrcgAddtlDtls></TradDtls>";
+        .containsExactly("RECE", "7", "70.50", "DBIT", later.toString(), "birch");
+    String marked =
+        "<SttlmInstrPrcgAddtlDtls>ALLEGEMENT/%s</SttlmInstrPrcgAddtlDtls></TradDtls>"
+            .formatted(alleged.at("TxId"));
     live.succeed(
         "instruct --ledger alder",
         write(
             instruction("taken", SHARES.code())
-                .replace("</TradDtls>", marked.formatted(alleged.at("TxId")))));
+                .replace("</TradDtls>", marked)));
     LiveNetwork.await("it matches", () -> stateOf(BIRCH, "alleged").matching() == Matching.MATCHED);
     assertThat(live.succeed("allegements --ledger alder --iso")).doesNotContain("2026-12-02");
   }
@@ -455,7 +458,7 @@ class IsoLinkTest {
         <RcvgSttlmPties><Pty1><Id><NmAndAdr><Nm>birch</Nm></NmAndAdr></Id></Pty1></RcvgSttlmPties>
         <SttlmAmt><Amt Ccy="USD">70.5</Amt><CdtDbtInd>CRDT</CdtDbtInd></SttlmAmt>
         """
-            .formatted(reference, LATER, isin, ACCOUNT));
+            .formatted(reference, later, isin, ACCOUNT));
   }
 
   private static String document(String version, String root, String content) {
