@@ -7,8 +7,10 @@ import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
@@ -24,6 +26,35 @@ class RebuildTwiceTest extends RebuildFixture {
   @ParameterizedTest
   @CsvSource({"C, false", "M, false", "C, true", "M, true"})
   void aRootFindsATradeThatBothRootsHadRebuilt(String root, boolean isInItsBackup) {
+    loseATradeWithBothRoots(root.equals("C") ? "bank" : "cust");
+    if (isInItsBackup) {
+      backUp();
+    }
+    // Within an hour, the children that it had mended could be rebuilt again too.
+    net.nowMillis += 7_200_000;
+    net.ledgers.keySet().forEach(name -> net.apply(name, new Command.ClearAlarms(Revision.ANY)));
+
+    rebuildTogether(List.of(root));
+    net.pass(5_000);
+
+    assertThat(List.of(omnibus("C", "bank1", EURO), omnibus("M", "cust2", SHARE)))
+        .containsExactly(1_400L, 40L);
+    assertThat(net.ledgers.get(root).health(net.nowMillis).alarms())
+        .containsOnlyKeys(Alarm.REBUILT);
+  }
+
+  @Test
+  @ExpectedToFail(value = "second-loss-suspends-the-receiver", withExceptions = AssertionError.class)
+  void aReceiverGoesOnThoughItsPayerIsLostAgainToo() {
+    loseATradeWithBothRoots("bank");
+
+    rebuildTogether(List.of("C", "bank2", "beta"));
+
+    assertThat(net.ledgers.get("C").health(net.nowMillis).alarms())
+        .doesNotContainKey(Alarm.CHILD_DIFFERS);
+  }
+
+  private void loseATradeWithBothRoots(String hub) {
     Order order =
         new Order.Settle(
             Side.DELIVER,
@@ -40,26 +71,11 @@ class RebuildTwiceTest extends RebuildFixture {
     TestNetwork.Handle purchase =
         net.instruct("beta", TestNetwork.answer(ticket, Scope.NETWORK, 0));
     net.run();
-    String hub = root.equals("C") ? "bank" : "cust";
     rebuildTogether(List.of("M", "C", hub + 1, hub + 2, "alpha", "beta"));
     var _ = List.of(claim("alpha", sale), claim(purchase));
     net.pass(5_000);
     assertSettled(claim("alpha", sale));
     assertSettled(claim(purchase));
     net.pass(5_000);
-    if (isInItsBackup) {
-      backUp();
-    }
-    // Within an hour, the children that it had mended could be rebuilt again too.
-    net.nowMillis += 7_200_000;
-    net.ledgers.keySet().forEach(name -> net.apply(name, new Command.ClearAlarms(Revision.ANY)));
-
-    rebuildTogether(List.of(root));
-    net.pass(5_000);
-
-    assertThat(List.of(omnibus("C", "bank1", EURO), omnibus("M", "cust2", SHARE)))
-        .containsExactly(1_400L, 40L);
-    assertThat(net.ledgers.get(root).health(net.nowMillis).alarms())
-        .containsOnlyKeys(Alarm.REBUILT);
   }
 }

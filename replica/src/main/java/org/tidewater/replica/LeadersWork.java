@@ -9,6 +9,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.view.RecentPeak;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.consensus.RaftGroup;
@@ -201,8 +202,10 @@ final class LeadersWork {
         || (intake.hasAdmitted() && takesRequests());
   }
 
+  /** Books that prove to be old would have judged again what their lost work had answered. */
   private boolean takesRequests() {
-    return !ledger.recovery().awaitsParent() && cover.isLeased();
+    Recovery recovery = ledger.recovery();
+    return !recovery.awaitsParent() && recovery.protection().isInForce() && cover.isLeased();
   }
 
   private long proposeWork(long nowMillis) {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
@@ -114,6 +115,11 @@ public final class LostBooks {
       simulation.runFor(READ_EVERY_MILLIS);
       simulation.oracle().audit();
       followTheRunbook();
+      List<LedgerName> roots = Stream.of(Tree.values()).map(cluster.topology()::root).toList();
+      if (struck.keySet().containsAll(roots)) {
+        // See journal/bugs/second-loss-suspends-the-receiver.md.
+        roots.forEach(backups::remove);
+      }
     }
     operators.demandEmptySuspense(entry -> entry.owner() != null);
     makeGoodLostCredits();
