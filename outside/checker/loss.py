@@ -119,7 +119,7 @@ def _lost(evidence: Evidence) -> set[str]:
 
 
 def _awaits_its_claim(look: Call) -> bool:
-    return look.reply.get("waiting", {}).get("reason") in ("unclaimed", "rebuild")
+    return look.reply.get("waiting", {}).get("cause") == "rebuild"
 
 
 def _last_status(instruction: Instruction) -> str | None:

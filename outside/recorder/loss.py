@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from ..network import decimal
 from ..record import Call, Json, now, to_rfc3339
-from .client import Client
+from .client import Client, Query
 from .deal import Deal, Side
 from .late import FRESH
 from .market import ASSETS, Desk, Market
@@ -54,8 +54,8 @@ class Loss:
                 stories.create_task(draw.choices([self._deal, self._move, self._refused_move], [17, 2, 1])[0]())
                 await asyncio.sleep(1 / _RATE)
 
-    async def _write(self, client: Client, purpose: str, path: str, body: Json) -> Call:
-        call = await client.insist(purpose, path, body)
+    async def _write(self, client: Client, purpose: str, path: str, body: Json, query: Query | None = None) -> Call:
+        call = await client.insist(purpose, path, body, query)
         self._writes.append(_Write(client, call))
         return self._hear(call)
 
@@ -82,7 +82,8 @@ class Loss:
         if not first.ok:
             return
         if control:
-            await self._write(deal.first.client, control, f"instructions/{first.reply['reference']}/{control}", {})
+            revision = {"hold_revision": "0"} if control == "hold" else None
+            await self._write(deal.first.client, control, f"{_path(deal.first)}/{control}", {}, revision)
         await asyncio.sleep(pause)
         if "ticket" in first.reply:
             deal.second.request["ticket"] = first.reply["ticket"]
@@ -130,7 +131,7 @@ class Loss:
         async def send(write: _Write) -> None:
             old = write.client.using(write.client.name, write.client.token)
             old.epoch = epoch
-            await old.insist("again", write.first.path, write.first.body)
+            await old.insist("again", write.first.path, write.first.body, write.first.query)
 
         await asyncio.gather(*map(send, self._market.random.sample(writes, len(writes))))
 

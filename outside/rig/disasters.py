@@ -109,10 +109,10 @@ class Disasters:
         while now() < start + _PATIENCE:
             time.sleep(2)
             advice = self._ask("next-step", ledger)
-            if advice.get("step") == "rebuild":
+            if advice.get("step") in ("rebuild", "halted"):
                 self._launcher.perform("rebuild", ledger, ["rebuild", *self._accepting_the_loss(ledger)])
                 return
-            if advice.get("step") == "none":
+            if advice.get("step") == "done":
                 return
         timeline.append(self._launcher.out, Step(start, now(), "next-step", ledger, [], f"it stayed at {advice}"))
 
@@ -158,9 +158,10 @@ class Disasters:
         self._launcher.perform("reopen", ledger, resume, ["clear-alarms", *self._patiently(ledger)])
 
     def _ask(self, command: str, ledger: str) -> Json:
+        """The first line, which for `next-step` is the first step."""
         ran = self._launcher.run(command, "--json", *self._launcher.operator(ledger), ledger=ledger)
         try:
-            return dict(json.loads(ran.stdout))
+            return dict(json.loads(ran.stdout.partition("\n")[0]))
         except ValueError:
             return {"failure": failure(ran)}
 
