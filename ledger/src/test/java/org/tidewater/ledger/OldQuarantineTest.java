@@ -14,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CommandCodec;
+import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Rebuilding;
 import org.tidewater.ledger.command.Reference;
@@ -68,6 +69,16 @@ class OldQuarantineTest {
     assertThat(lookUp("in-backup").status()).isEqualTo(Status.LOST);
     assertThat(sent.values()).allMatch(old -> net.applyAsSent("beta", old).equals(BOOKS_LOST));
     assertThatTheLegsCanBeClaimed();
+  }
+
+  @Test
+  void aSaleWithOneLegInSuspenseNeitherExpiresNorCanBeReleased() throws IOException {
+    open("half-found");
+    net.idle("beta", 700_000);
+
+    assertThat(lookUp("sale").standing().cause()).isEqualTo(Standing.Cause.REBUILD);
+    assertThat(net.apply("beta", new Control.Hold(CLIENT, new Reference("sale"), false)))
+        .isEqualTo(RebuildFixture.refused(Refusal.PREDATES_LOSS));
   }
 
   private void assertThatEveryDoubtEndsAndTheLegsCanBeClaimed() {

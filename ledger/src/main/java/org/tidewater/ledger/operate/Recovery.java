@@ -269,6 +269,8 @@ public final class Recovery {
   }
 
   /**
+   * These books were read from a backup.
+   *
    * @param admitted every child that is known to have joined, before the backup or after
    * @param funds as {@link #countedFunds}
    */
@@ -317,6 +319,7 @@ public final class Recovery {
       }
       case Protecting.Closed() -> context.closures().closeAfterLoss(hasCards.getAsBoolean());
       case Protecting.FundsCounted(int funds) -> countedFunds = funds;
+      case Protecting.UnprovedStart() -> context.raise(Alarm.UNPROVED_START);
       case Protecting.Started started -> protection.apply(started);
       case Protecting.NewEra era -> protection.apply(era);
       case Protecting change -> {

@@ -1,5 +1,6 @@
 package org.tidewater.replica.cover;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -9,12 +10,33 @@ import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.replica.log.Loss;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.start.StartRule;
+import org.tidewater.replica.wire.KeptRun;
 
 /** A new leader's first entries, which answer for the losses that its group has saved. */
 public final class Opening {
   private Opening() {}
 
   public static List<Protecting> of(GroupMember member, boolean mayBeOld, RandomGenerator random) {
+    List<Protecting> findings = new ArrayList<>(ofLosses(member, mayBeOld, random));
+    if (mayBeOld && isUnproved(member)) {
+      findings.add(new Protecting.UnprovedStart());
+    }
+    return findings;
+  }
+
+  /** Nothing could show it if the disks lacked their last work. It may just as well lack none. */
+  private static boolean isUnproved(GroupMember member) {
+    Recovery recovery = member.ledger().recovery();
+    Protection protection = recovery.protection();
+    KeptRun run = member.admission().reachedRun();
+    return recovery.isServing()
+        && protection.isUnbookmarked()
+        && protection.isCovered()
+        && (run == null || run.status() != KeptRun.Status.CLOSED);
+  }
+
+  private static List<Protecting> ofLosses(
+      GroupMember member, boolean mayBeOld, RandomGenerator random) {
     Recovery recovery = member.ledger().recovery();
     Protection protection = recovery.protection();
     Set<Loss> losses = member.admission().unansweredLosses();
