@@ -1,5 +1,7 @@
 # Matches that a rebuilt ledger has lost
 
+This design is gone: a lost match is now [denied at once](guarding-epochs.md), and ends.
+
 ## The problem
 
 Nothing matches in a [quarantine](quarantine.md), so every instruction that is sent again looks unmatched, though its counterparty may be bound to it.

@@ -1,5 +1,6 @@
 """Ways to spoil what a record shows of keepers, wipes, power cuts, upgrades and rebuilds."""
 
+from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 
@@ -126,7 +127,78 @@ def an_old_token_works(record: Evidence) -> None:
     next(call for call in record.calls if call.purpose == "revoked" and call.definite).status = 200
 
 
+def _first(record: Evidence, purpose: str, is_wanted: Callable[[Call], bool] = lambda call: call.definite) -> Call:
+    return next(call for call in record.calls if call.purpose == purpose and is_wanted(call))
+
+
+def _condition_afterwards(record: Evidence, is_rebuilt: bool) -> Json:
+    struck = {step.ledger for step in (record.did(REBUILT) if is_rebuilt else record.did(REBUILT, WIPED_ALL))}
+    conditions = (call for call in record.answered("condition") if call.purpose == "rebuilt")
+    return next(call.reply for call in conditions if (call.ledger in struck) == is_rebuilt)
+
+
 @caught_after_a_loss_by(loss.nothing_goes_on_unasked)
-def an_open_instruction_is_not_held(record: Evidence) -> None:
-    for call in _looks_after_the_rebuild(record):
-        call.reply["held"] = False
+def an_old_instruction_stays_open(record: Evidence) -> None:
+    _first(record, "unclaimed", lambda call: call.ok).reply |= {"status": "pending", "waiting": {"cause": "other_side"}}
+
+
+@caught_after_a_loss_by(loss.suspense_empties)
+def a_ledger_is_resumed_that_was_not_drained(record: Evidence) -> None:
+    record.did("closed")[0].result = "after its loss: {}"
+
+
+@caught_after_a_loss_by(loss.only_a_loss_closes_a_ledger)
+def the_rebuilt_ledger_comes_back_open(record: Evidence) -> None:
+    _condition_afterwards(record, is_rebuilt=True)["draining"] = False
+
+
+@caught_after_a_loss_by(loss.only_a_loss_closes_a_ledger)
+def the_rebuilt_ledger_keeps_its_epoch(record: Evidence) -> None:
+    del _condition_afterwards(record, is_rebuilt=True)["loss"]
+
+
+@caught_after_a_loss_by(loss.only_a_loss_closes_a_ledger)
+def a_ledger_that_lost_nothing_is_drained(record: Evidence) -> None:
+    _condition_afterwards(record, is_rebuilt=False).update(draining=True, loss={"epoch": 1})
+
+
+@caught_after_a_loss_by(loss.old_requests_never_act)
+def an_old_request_is_judged_again(record: Evidence) -> None:
+    _first(record, "again").reply["error"]["code"] = "insufficient_funds"
+
+
+@caught_after_a_loss_by(loss.old_requests_never_act)
+def an_old_request_is_not_sent_again(record: Evidence) -> None:
+    record.calls[:] = [call for call in record.calls if call.purpose != "again" or call.path != "moves"]
+
+
+@caught_after_a_loss_by(loss.old_requests_never_act, loss.nothing_acts_twice)
+def a_refused_move_is_booked(record: Evidence) -> None:
+    move = next(each for each in record.by_key.values() if each.copies[0].error == "insufficient_funds")
+    move.controls[-1].status, move.controls[-1].reply = 200, {"status": "settled"}
+
+
+@caught_after_a_loss_by(loss.claims_are_true)
+def a_claim_misses_its_legs(record: Evidence) -> None:
+    claim = _first(record, "claim", lambda call: call.status == 201)
+    claim.status, claim.reply = 404, {"error": {"code": "not_found"}}
+
+
+@caught_after_a_loss_by(loss.claims_are_true)
+def a_claim_takes_what_never_settled(record: Evidence) -> None:
+    claim = _first(record, "claim", lambda call: call.error == "not_found")
+    claim.status, claim.reply = 201, {"status": "settled"}
+
+
+@caught_after_a_loss_by(loss.a_lost_match_ends)
+def a_survivor_stays_matched(record: Evidence) -> None:
+    looks = (call.reply for call in record.calls if call.purpose == "survivor" and call.ok)
+    for look in looks:
+        if look["status"] == "cancelled" and look.get("matching") == "matched":
+            look["status"] = "pending"
+
+
+@caught_after_a_loss_by(loss.new_instructions_settle)
+def a_new_trade_waits_for_the_operator(record: Evidence) -> None:
+    side = next(each for each in record.accepted if each.purpose == "anew")
+    side.controls[-1].reply["status"] = "held"

@@ -36,6 +36,7 @@ import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.Introductions;
 import org.tidewater.simulator.layout.TopologyBuilder;
 import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Draw;
 
 /** The work that a disaster strikes: trades, transfers and moves, with holds and cancels. */
 final class RandomDeals {
@@ -85,7 +86,7 @@ final class RandomDeals {
     }
     simulation.runUntil("the funding is instructed", trail::isAnswered);
     simulation.heal();
-    if (dice.fork("by name").percent(40)) {
+    if (dice.fork("by name").percent(Draw.BY_NAME, 40)) {
       exchangeCards();
     }
   }

@@ -48,5 +48,7 @@ public enum Draw {
   /** Books are lost at any number of ledgers, not only at a few neighbours. */
   WIDE_LOSS,
   /** The first ledger to lose its books is the cash root. */
-  CASH_ROOT_LOST
+  CASH_ROOT_LOST,
+  /** Books are lost twice, most often back to the same backup. */
+  SECOND_LOSS
 }
