@@ -100,7 +100,7 @@ def a_lost_match_ends(evidence: Evidence) -> Cases:
     lost = _lost(evidence)
     for side in evidence.named:
         if side.was_matched and side.ledger not in lost and side.purpose != "anew":
-            for look in side.calls("survivor"):
+            for look in (call for call in side.calls("survivor") if call.definite):
                 is_over = look.ok and (look.reply["status"] in FINAL or look.reply["matching"] != "matched")
                 yield None if is_over else f"{look}: {look.reply}"
 

@@ -89,7 +89,7 @@ def a_replica_keeps_the_old_rules(record: Evidence) -> None:
 
 def _looks_after_the_rebuild(record: Evidence) -> list[Call]:
     step = record.did(REBUILT)[0]
-    looks = (call for call in record.calls if call.purpose == "look-up" and call.ok)
+    looks = (call for side in record.accepted for call in side.controls if call.purpose == "look-up" and call.ok)
     return [call for call in looks if call.ledger == step.ledger and call.sent > step.end]
 
 
@@ -174,7 +174,7 @@ def an_old_request_is_not_sent_again(record: Evidence) -> None:
 
 @caught_after_a_loss_by(loss.old_requests_never_act, loss.nothing_acts_twice)
 def a_refused_move_is_booked(record: Evidence) -> None:
-    move = next(each for each in record.by_key.values() if each.copies[0].error == "insufficient_funds")
+    move = next(each for each in record.by_key.values() if each.copies[0].call.status == 422)
     move.controls[-1].status, move.controls[-1].reply = 200, {"status": "settled"}
 
 

@@ -5,6 +5,11 @@ import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.backup.Backup;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -280,6 +285,22 @@ public final class Simulation {
               plannedActions--;
               action.run();
             });
+  }
+
+  public byte[] backUp(LedgerName ledger) {
+    List<Answer<Backup>> answers = new ArrayList<>();
+    while (answers.isEmpty() || answers.getLast() instanceof Answer.Failed) {
+      int before = answers.size();
+      cluster.leader(ledger).orElseThrow().call(ledger, replica -> replica.backUp(answers::add));
+      runUntil("the backup is frozen", () -> answers.size() > before);
+    }
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    try {
+      ((Answer.Ok<Backup>) answers.getLast()).value().writeTo(out);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return out.toByteArray();
   }
 
   public void runFor(long millis) {

@@ -38,6 +38,8 @@ class SeedsTest {
                 tally.reads(),
                 tally.seedsWithDeadlines()))
         .allMatch(count -> count > 0);
+    // A judge that found no pair quiet would pass in silence.
+    assertThat(tally.views().made()).isGreaterThan(tally.views().skipped() / 2);
     assertThat(tally.faults().keySet())
         .containsAll(EnumSet.complementOf(EnumSet.of(FaultKind.LEG_HANDED_DOWN)));
   }

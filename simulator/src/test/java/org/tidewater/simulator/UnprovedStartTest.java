@@ -8,13 +8,11 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.operate.Protection;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.SimulatedParty;
-import org.tidewater.simulator.fault.Fault;
 import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.layout.TopologyBuilder;
 
@@ -22,8 +20,9 @@ import org.tidewater.simulator.layout.TopologyBuilder;
 class UnprovedStartTest {
   @Test
   void notEvenUnderTheirSecondLeader() {
-    Simulation sim =
-        Simulation.start(Layout.of(TopologyBuilder.ofInstitutions("alice")).kept(false), 1);
+    TopologyBuilder network =
+        TopologyBuilder.ofInstitutions("alice").institution("bob", "alice-custodian", "alice-bank");
+    Simulation sim = Simulation.start(Layout.of(network).kept(false), 1);
     LedgerName alice = sim.ledger("alice");
     AccountPath other = new AccountPath(ClientHistory.marker(alice) + "other");
     sim.open(Map.of(alice, List.of(other)));
@@ -31,13 +30,13 @@ class UnprovedStartTest {
     sim.runFor(5_000);
     LedgerName referee =
         requireNonNull(sim.cluster().books(alice).recovery().protection().referee());
-    Fault cut = sim.faults().cut(alice, referee);
+    // While it waits for its other child, a restored referee confirms a link but grants no turn.
+    byte[] backup = sim.backUp(referee);
+    var _ = sim.faults().isolate(sim.ledger("bob"));
+    sim.faults().ofKeepers().restore(referee, backup).heal();
     sim.faults().ofKeepers().wipe(alice).heal();
-    sim.oracle().forgetWhatNeverLeft(alice);
-    sim.runUntil("it has a leader", () -> sim.cluster().leader(alice).isPresent());
-    sim.runUntil(
-        "its turn is logged", () -> isTurning(sim.cluster().books(alice).recovery().protection()));
-    sim.runFor(100); // Before it has given up waiting for that parent.
+    List.of(alice, referee).forEach(sim.oracle()::forgetWhatNeverLeft);
+    sim.runFor(10_000);
     sim.faults().kill(sim.leader("alice")).heal();
 
     Leg one = new Leg(TopologyBuilder.SHARES, new Amount(1));
@@ -48,13 +47,5 @@ class UnprovedStartTest {
     assertThat(sim.cluster().books(alice).recovery().protection().isReloaded()).isTrue();
     assertThat(sim.cluster().books(alice).lookUp(ClientHistory.client(alice), move.reference()))
         .isNull();
-
-    cut.heal();
-    sim.runUntil("the move is booked", move::isSettled);
-    sim.finish();
-  }
-
-  private static boolean isTurning(Protection protection) {
-    return protection.isReloaded() && !protection.owesTurn();
   }
 }

@@ -18,7 +18,13 @@ import org.tidewater.simulator.world.Violation;
 /** Watches a run from its start, and throws a {@link Violation} when a promise is broken. */
 public final class Oracle {
   /** How often two ledgers' views were compared, and how often a note on its way prevented it. */
-  public record Comparisons(long made, long skipped) {}
+  public record Comparisons(long made, long skipped) {
+    public static final Comparisons NONE = new Comparisons(0, 0);
+
+    public Comparisons plus(Comparisons other) {
+      return new Comparisons(made + other.made, skipped + other.skipped);
+    }
+  }
 
   /** Longer than a covered ledger goes on applying entries that its keeper lacks. */
   private static final long UNKEPT_MICROS = 300_000;

@@ -2,9 +2,6 @@ package org.tidewater.simulator.seed;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -18,8 +15,6 @@ import java.util.stream.Stream;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
-import org.tidewater.replica.answer.Answer;
-import org.tidewater.replica.backup.Backup;
 import org.tidewater.simulator.Simulation;
 import org.tidewater.simulator.fault.Fault;
 import org.tidewater.simulator.fault.FaultKind;
@@ -315,7 +310,7 @@ public final class LostBooks {
           simulation.faults().count(FaultKind.SAME_BACKUP_AGAIN);
           judge.forgetWhatWasDecidedAt(ledger);
         } else {
-          backups.put(ledger, backUp(ledger));
+          backups.put(ledger, simulation.backUp(ledger));
         }
         byte[] backup = requireNonNull(backups.get(ledger));
         yield () -> faults.restore(ledger, backup);
@@ -358,21 +353,5 @@ public final class LostBooks {
     return victims.stream().anyMatch(cluster.layout().config(ledger)::trusts)
         ? Remains.BACKUP
         : Remains.OLD_DISKS;
-  }
-
-  private byte[] backUp(LedgerName ledger) {
-    List<Answer<Backup>> answers = new ArrayList<>();
-    while (answers.isEmpty() || answers.getLast() instanceof Answer.Failed) {
-      int before = answers.size();
-      cluster.leader(ledger).orElseThrow().call(ledger, replica -> replica.backUp(answers::add));
-      simulation.runUntil("the backup is frozen", () -> answers.size() > before);
-    }
-    ByteArrayOutputStream out = new ByteArrayOutputStream();
-    try {
-      ((Answer.Ok<Backup>) answers.getLast()).value().writeTo(out);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return out.toByteArray();
   }
 }

@@ -3,6 +3,7 @@ package org.tidewater.simulator.seed;
 import java.util.EnumMap;
 import java.util.Map;
 import org.tidewater.simulator.fault.FaultKind;
+import org.tidewater.simulator.oracle.Oracle;
 
 /**
  * What happened in some runs, funding aside.
@@ -21,9 +22,10 @@ public record RunCounts(
     long refunds,
     long refundedAttempts,
     long reads,
+    Oracle.Comparisons views,
     long digest,
     Map<FaultKind, Long> faults) {
-  static final RunCounts NONE = new RunCounts(0, 0, 0, 0, 0, 0, 0, 0, Map.of());
+  static final RunCounts NONE = new RunCounts(0, 0, 0, 0, 0, 0, 0, Oracle.Comparisons.NONE, 0, Map.of());
 
   RunCounts plus(RunCounts other) {
     Map<FaultKind, Long> both = new EnumMap<>(FaultKind.class);
@@ -37,6 +39,7 @@ public record RunCounts(
         refunds + other.refunds,
         refundedAttempts + other.refundedAttempts,
         reads + other.reads,
+        views.plus(other.views),
         digest ^ other.digest,
         both);
   }

@@ -16,6 +16,7 @@ import org.tidewater.simulator.cheat.RandomCheating;
 import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.oracle.ClockNews;
+import org.tidewater.simulator.oracle.Oracle;
 import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.Draw;
 import org.tidewater.simulator.world.Scheduler;
@@ -190,7 +191,7 @@ public final class SeedRun {
     trace.continueFrom(simulation.world().trace());
     trace.note(() -> "another network, for " + purpose);
     script.run();
-    return new RunCounts(0, 0, 0, 0, 0, 0, 0, trace.digest(), other.faults().counts());
+    return new RunCounts(0, 0, 0, 0, 0, 0, 0, Oracle.Comparisons.NONE, trace.digest(), other.faults().counts());
   }
 
   /** From here on, their parents know them only from logs, snapshots and copies. */
@@ -282,6 +283,7 @@ public final class SeedRun {
         refunds,
         refundedAttempts,
         reads,
+        simulation.oracle().comparisons(),
         simulation.world().trace().digest(),
         simulation.faults().counts());
   }

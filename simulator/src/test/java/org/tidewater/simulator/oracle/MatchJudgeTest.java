@@ -113,6 +113,19 @@ class MatchJudgeTest {
   }
 
   @Test
+  void orByTheDenialOfASideThatHasExpired() {
+    Instruction sale = sale(Status.CANCELLED).instruction();
+    Match match = new Match(sale.match().agreed(), false, true, 0, 0, null);
+    Instruction shown =
+        new Instruction(
+            sale.reference(), sale.order(), HASH, sale.status(), false, 0, 0, 0, null, null, match, SettlementDate.NONE);
+    View denied = new View(new LedgerName("alice"), shown, false);
+    MatchJudge.judgeCancelled(denied, List.of(purchase("bob", PRICE, Status.EXPIRED)));
+    assertBroken(() ->
+        MatchJudge.judgeCancelled(denied, List.of(purchase("bob", PRICE, Status.PENDING))));
+  }
+
+  @Test
   void anExpiredSaleDoesNotDenyItsBuyersMatch() {
     List<View> buyer = List.of(purchase("bob", PRICE, Status.EXPIRED));
     MatchJudge.judgeExpired(
