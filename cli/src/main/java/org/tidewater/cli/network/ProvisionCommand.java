@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.cli.command.Subcommand;
 import org.tidewater.cli.layout.DriversKey;
 import org.tidewater.cli.layout.JvmOptions;
+import org.tidewater.cli.layout.KeeperFolder;
 import org.tidewater.cli.layout.KeeperPlacement;
 import org.tidewater.cli.layout.LedgerSize;
 import org.tidewater.cli.layout.LoopPlan;
@@ -223,13 +225,19 @@ public final class ProvisionCommand extends Subcommand {
         .write(
             process -> requireNonNull(options.get(process)),
             () -> keepers.placeAll(folder, listen));
-    keepers.warning().ifPresent(this::note);
+    keepers.warnings().forEach(this::note);
     new DriversKey(folder).draw();
     folder.writePlansOf(sites.keySet(), plan);
+    writePlacement(folder, plan);
+  }
+
+  private static void writePlacement(NetworkFolder folder, Plan plan) throws IOException {
+    List<List<String>> rows = new ArrayList<>();
+    plan.processes().forEach(process -> rows.add(List.of(process.machine(), process.name())));
+    for (KeeperFolder keeper : folder.keepers()) {
+      rows.add(List.of(keeper.settings().address().host(), keeper.name()));
+    }
     CsvOutput.write(
-        folder.path().resolve(PLACEMENT),
-        CsvTable.of("host", "process"),
-        plan.processes(),
-        process -> List.of(process.machine(), process.name()));
+        folder.path().resolve(PLACEMENT), CsvTable.of("host", "process"), rows, List::copyOf);
   }
 }
