@@ -44,7 +44,9 @@ class RebuildTwiceTest extends RebuildFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "second-loss-suspends-the-receiver", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "second-loss-suspends-the-receiver",
+      withExceptions = AssertionError.class)
   void aReceiverGoesOnThoughItsPayerIsLostAgainToo() {
     loseATradeWithBothRoots("bank");
 

@@ -150,7 +150,8 @@ final class MatchJudge {
     return !view.instruction().cancelRequested()
         && requireNonNull(view.instruction().match()).counterpartyCancels()
         && all.stream()
-            .anyMatch(other -> other.is(Status.EXPIRED) && other.hasHashOf(view) && fit(view, other));
+            .anyMatch(
+                other -> other.is(Status.EXPIRED) && other.hasHashOf(view) && fit(view, other));
   }
 
   /** A seller that has not heard the last answer must not deny the match. */

@@ -97,7 +97,9 @@ public final class LostBooks {
     deals.drawControls(dice.fork("controls"));
     keepReading();
     oldRequests.sendLateCopies();
-    for (int rounds = dice.percent(25) || again.percent(Draw.SECOND_LOSS, 15) ? 2 : 1; rounds > 0; rounds--) {
+    for (int rounds = dice.percent(25) || again.percent(Draw.SECOND_LOSS, 15) ? 2 : 1;
+        rounds > 0;
+        rounds--) {
       for (int left = dice.between(30, 150); left > 0; left--) {
         simulation.after(dice.nextInt(BUSY_MILLIS), deals::dealOnce);
       }

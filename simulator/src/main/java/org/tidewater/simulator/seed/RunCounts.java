@@ -25,7 +25,8 @@ public record RunCounts(
     Oracle.Comparisons views,
     long digest,
     Map<FaultKind, Long> faults) {
-  static final RunCounts NONE = new RunCounts(0, 0, 0, 0, 0, 0, 0, Oracle.Comparisons.NONE, 0, Map.of());
+  static final RunCounts NONE =
+      new RunCounts(0, 0, 0, 0, 0, 0, 0, Oracle.Comparisons.NONE, 0, Map.of());
 
   RunCounts plus(RunCounts other) {
     Map<FaultKind, Long> both = new EnumMap<>(FaultKind.class);

@@ -191,7 +191,8 @@ public final class SeedRun {
     trace.continueFrom(simulation.world().trace());
     trace.note(() -> "another network, for " + purpose);
     script.run();
-    return new RunCounts(0, 0, 0, 0, 0, 0, 0, Oracle.Comparisons.NONE, trace.digest(), other.faults().counts());
+    return new RunCounts(
+        0, 0, 0, 0, 0, 0, 0, Oracle.Comparisons.NONE, trace.digest(), other.faults().counts());
   }
 
   /** From here on, their parents know them only from logs, snapshots and copies. */

@@ -118,11 +118,22 @@ class MatchJudgeTest {
     Match match = new Match(sale.match().agreed(), false, true, 0, 0, null);
     Instruction shown =
         new Instruction(
-            sale.reference(), sale.order(), HASH, sale.status(), false, 0, 0, 0, null, null, match, SettlementDate.NONE);
+            sale.reference(),
+            sale.order(),
+            HASH,
+            sale.status(),
+            false,
+            0,
+            0,
+            0,
+            null,
+            null,
+            match,
+            SettlementDate.NONE);
     View denied = new View(new LedgerName("alice"), shown, false);
     MatchJudge.judgeCancelled(denied, List.of(purchase("bob", PRICE, Status.EXPIRED)));
-    assertBroken(() ->
-        MatchJudge.judgeCancelled(denied, List.of(purchase("bob", PRICE, Status.PENDING))));
+    assertBroken(
+        () -> MatchJudge.judgeCancelled(denied, List.of(purchase("bob", PRICE, Status.PENDING))));
   }
 
   @Test
