@@ -62,6 +62,11 @@ final class Claims {
     }
   }
 
+  void forgetTheBlowAt(LedgerName ledger) {
+    outcomesAtTheBlow.keySet().removeIf(paper -> paper.ledger().equals(ledger));
+    idleAtTheBlow.removeIf(paper -> paper.ledger().equals(ledger));
+  }
+
   private static boolean hasNeverLocked(Instruction now) {
     return now.status() != Status.SETTLED
         && now.timeline() != null

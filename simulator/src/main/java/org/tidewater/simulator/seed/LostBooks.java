@@ -160,8 +160,13 @@ public final class LostBooks {
   }
 
   private boolean hasANewEpoch(LedgerName ledger) {
-    boolean isNew = oldRequests.cameBack(ledger, cluster.books(ledger).loss().epoch());
     Remains remains = struck.get(ledger);
+    if (remains != Remains.BACKUP && wasMendedByLostBooks(ledger)) {
+      // It may have come back whole, and served until its parent was rebuilt.
+      oldRequests.forgetTheBlowAt(ledger);
+      claims.forgetTheBlowAt(ledger);
+    }
+    boolean isNew = oldRequests.cameBack(ledger, cluster.books(ledger).loss().epoch());
     if (isNew ? remains == null && !wasMendedByLostBooks(ledger) : remains == Remains.BACKUP) {
       throw Promise.AT_MOST_ONCE.broken(
           ledger

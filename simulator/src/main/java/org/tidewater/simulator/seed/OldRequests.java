@@ -63,6 +63,10 @@ final class OldRequests {
     judgedSinceTheBlow.put(new Epoch(ledger, trail.epochOf(ledger)), new ArrayList<>());
   }
 
+  void forgetTheBlowAt(LedgerName ledger) {
+    judgedSinceTheBlow.remove(new Epoch(ledger, trail.epochOf(ledger)));
+  }
+
   /** Once it serves again. Returns whether it has a new epoch. */
   boolean cameBack(LedgerName ledger, long epoch) {
     Epoch before = new Epoch(ledger, trail.epochOf(ledger));
