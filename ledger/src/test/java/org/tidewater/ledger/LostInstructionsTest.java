@@ -1,4 +1,5 @@
 package org.tidewater.ledger;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
@@ -366,7 +367,28 @@ class LostInstructionsTest extends LostSpanFixture {
     assertThat(holdings()).containsExactly(40L, 0L, 600L);
   }
 
-  private List<String> lostList() {
+  @Test
+@ExpectedToFail(value = "parent-rebuild-sets-child-back", withExceptions = AssertionError.class)
+void aChildThatLacksNothingServesOnThroughItsParentsRebuild() {
+assertThatItServesOnIfItsBankIsRebuiltAfter(60_000);
+}
+
+@Test
+void itDoesOnceItsOwnLossIsAnHourOld() {
+assertThatItServesOnIfItsBankIsRebuiltAfter(3_600_000);
+}
+
+private void assertThatItServesOnIfItsBankIsRebuiltAfter(long millis) {
+rebuild("beta");
+net.nowMillis += millis;
+net.apply("beta", new Command.Tick());
+backUp();
+rebuildAsFarAsPossible(List.of("bank2"));
+
+assertThat(beta().recovery().isServing()).isTrue();
+}
+
+private List<String> lostList() {
     FinishedListing finished =
         beta()
             .finished(new FinishedListing.Query(null, beta().loss().fromMillis(), Long.MAX_VALUE));
