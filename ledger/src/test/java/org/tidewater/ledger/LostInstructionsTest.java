@@ -1,5 +1,4 @@
 package org.tidewater.ledger;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.archive.FinishedListing;
 import org.tidewater.ledger.command.Access;
@@ -368,27 +368,27 @@ class LostInstructionsTest extends LostSpanFixture {
   }
 
   @Test
-@ExpectedToFail(value = "parent-rebuild-sets-child-back", withExceptions = AssertionError.class)
-void aChildThatLacksNothingServesOnThroughItsParentsRebuild() {
-assertThatItServesOnIfItsBankIsRebuiltAfter(60_000);
-}
+  @ExpectedToFail(value = "parent-rebuild-sets-child-back", withExceptions = AssertionError.class)
+  void aChildThatLacksNothingServesOnThroughItsParentsRebuild() {
+    assertThatItServesOnIfItsBankIsRebuiltAfter(60_000);
+  }
 
-@Test
-void itDoesOnceItsOwnLossIsAnHourOld() {
-assertThatItServesOnIfItsBankIsRebuiltAfter(3_600_000);
-}
+  @Test
+  void itDoesOnceItsOwnLossIsAnHourOld() {
+    assertThatItServesOnIfItsBankIsRebuiltAfter(3_600_000);
+  }
 
-private void assertThatItServesOnIfItsBankIsRebuiltAfter(long millis) {
-rebuild("beta");
-net.nowMillis += millis;
-net.apply("beta", new Command.Tick());
-backUp();
-rebuildAsFarAsPossible(List.of("bank2"));
+  private void assertThatItServesOnIfItsBankIsRebuiltAfter(long millis) {
+    rebuild("beta");
+    net.nowMillis += millis;
+    net.apply("beta", new Command.Tick());
+    backUp();
+    rebuildAsFarAsPossible(List.of("bank2"));
 
-assertThat(beta().recovery().isServing()).isTrue();
-}
+    assertThat(beta().recovery().isServing()).isTrue();
+  }
 
-private List<String> lostList() {
+  private List<String> lostList() {
     FinishedListing finished =
         beta()
             .finished(new FinishedListing.Query(null, beta().loss().fromMillis(), Long.MAX_VALUE));
