@@ -375,9 +375,7 @@ class IsoLinkTest {
             .formatted(alleged.at("TxId"));
     live.succeed(
         "instruct --ledger alder",
-        write(
-            instruction("taken", SHARES.code())
-                .replace("</TradDtls>", marked)));
+        write(instruction("taken", SHARES.code()).replace("</TradDtls>", marked)));
     LiveNetwork.await("it matches", () -> stateOf(BIRCH, "alleged").matching() == Matching.MATCHED);
     assertThat(live.succeed("allegements --ledger alder --iso")).doesNotContain("2026-12-02");
   }
