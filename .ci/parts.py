@@ -22,8 +22,8 @@ MODULES = [module.text for module in ElementTree.parse(ROOT / "pom.xml").iterfin
 # The first run of Surefire downloads its parts, which Maven cannot safely do in several processes.
 READY = MODULES[0]
 
-# Maven itself does too little to repay the optimising compiler.
-MAVEN_OPTS = "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC"
+# Maven itself does too little to repay the optimising compiler. In a namespace it would take root's home for its own.
+MAVEN_OPTS = f"-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Duser.home={Path.home()}"
 
 BUILD = "mvn -B -T 4 clean verify -DskipTests -DskipITs -Dspotless.check.skip '-P!analysis' && ./tidewater --version"
 
@@ -39,17 +39,17 @@ OWN_LOOPBACK = "unshare --map-root-user --net sh -c 'ip link set lo up && exec \
 HAS_NAMESPACES = subprocess.run(OWN_LOOPBACK + "true", shell=True, capture_output=True).returncode == 0
 
 # Their tests read no clock.
-COMPUTING = {"simulator": 6, "replica": 4, "ledger": 4}
+COMPUTING = {"simulator": 6, "replica": 4}
 
 # Their tests that are tagged "alone" are a part of their own, with so many cores for one JVM.
 ALONE = {"rigs": 4, "server": 4, "cli": 1}
 
-# The shares of cli's tests, of five to seven minutes each, with their cores. Each has one JVM, because
+# The shares of cli's tests, of four to seven minutes each, with their cores. Each has one JVM, because
 # a network that is starting would starve another on the same cores. The last has all that the others leave.
 CLI = {
-    "disasters": (3, "operate/Disaster*", "operate/Rebuild*"),
-    "runbooks": (3, "operate/Runbooks*"),
-    "processes": (3, "operate/PackedProcesses*", "operate/ObjectStore*", "operate/MissingPeer*"),
+    "disasters": (4, "operate/Disaster*"),
+    "runbooks": (4, "operate/Runbooks*"),
+    "rebuild": (3, "operate/Rebuild*", "operate/PackedProcesses*"),
     "operate": (3, "operate/*"),
     "membership": (4, "membership/Membership*", "membership/TwoMachinesGone*"),
     "members": (3, "membership/*", "audit/*"),
@@ -119,7 +119,7 @@ def upgrades(scratch: Path) -> tuple[list[Part], list[Part]]:
 
 def all_parts(scratch: Path) -> list[Part]:
     releases, checks = upgrades(scratch)
-    named = {READY, *COMPUTING, *ALONE}
+    named = {READY, "ledger", *COMPUTING, *ALONE}
     return [
         Part("build", BUILD, 12),
         # Its searches take one core each and need no build, so they fill the machine from the start.
@@ -128,12 +128,13 @@ def all_parts(scratch: Path) -> list[Part]:
         Part("alerts", "promtool test rules release/prometheus/alerts.test.yml", 1),
         tests(READY, 4, 2),
         *releases,
-        tests("rigs", 4, 2),
         *cli_shares(),
+        tests("rigs", 4, 2),
         *(alone(module, scratch) for module in ALONE),
         *checks,
         Part("upgrade-live", ".ci/check-roll", 6, after=READY),
         tests("server", 4, 2),
+        tests("ledger", 4, 2),
         *(tests(module) for module in MODULES if module not in named),
         *(tests(module, cores, cores // 2) for module, cores in COMPUTING.items()),
         Part("planted", "JOBS=$(((CORES + 3) / 4)) THREADS=$((CORES < 4 ? CORES : 4)) planted/check", 12, READY, Seat.IDLE),

@@ -73,3 +73,73 @@ between two polls of real sockets. The tests keep their limits, which now count 
 `BusyClientTest` counted connections. A client that has waited 150 ms asks a second replica who leads, and that connection makes it ask the first for its card, on
 one more connection. So any slow reply changed the count. The test now runs with the client's time stopped, and keeps its assertions. It passes with a stall of 1.2 s,
 and fails if the client opens five connections, or opens them early.
+
+# From 25 minutes again
+
+By 0.5.0 the run took 21 to 30 minutes, and failed now and then. The figures below are from four cores of a machine that seven other builds shared, so they are rough.
+
+## What a seed costs
+
+One seed had been timed at 15 and 27 s. We looked for waste in the simulator, and found little. A seed has 100,000 to 700,000 events of about 10 µs each, and its profile is flat:
+the largest single items are the search of disks for acknowledged references (4%), and the reflection in `Fixtures` (5%).
+
+The cost was the JIT compiler's.
+
+| Seeds 1 to 5, on one core | Seconds each |
+|---|---|
+| The first in a new JVM | 17 to 19, besides the compiler's own threads |
+| The next four, with both compilers | 4.1 to 5.3 |
+| The next four, with the quick compiler only | 7.8 to 13.8 |
+| One stage, on the smallest network, in a warm JVM | 0.3 to 2.5 |
+
+So 2,000 seeds take two to three core-hours, if they run in one JVM.
+
+## The limit on a seed
+
+`Campaign` failed a seed after 120 s of real time, which a sound seed reached on a crowded machine. A count of events cannot see a loop inside one event, so there are two limits:
+20 million events, and a minute of the thread's own processor time in one event. Neither throws a `Violation`, so neither can pass for a planted bug's catch.
+
+## Planted bugs
+
+Each bug had a compiler and two cold JVMs, about 40 s before any search. Three bugs needed 283 to 401 whole seeds, and any change to the code moved those seeds.
+
+| Option | Verdict |
+|---|---|
+| A script for each bug | Cheapest, but it would no longer show that random seeds find the bug |
+| A class loader for each bug | It pays the compiler again each time. Kept for a patch that changes more than the bodies of methods |
+| Redefining the patched classes in a warm JVM | Chosen. Only the code that depends on them is compiled again |
+| Aiming: one stage, with some draws fixed | Chosen. An aimed seed is one that chance could have drawn |
+
+With a first guess at each aim, 39 of 62 bugs failed in some way within four seeds. The others each taught us something about the simulator:
+
+| Bug | Why seeds missed it | Change |
+|---|---|---|
+| `commit-on-a-minority` | It only shows in groups of five | Aim at those: 10 of 12 seeds |
+| `confirm-with-old-answers` | A read also waits for the entries that its leader has sent, and the deaf leader was sent more all the time. Our first guess was that news of its successor came too soon, and losing that news changed nothing | Half the deaf leaders get no writes after the clog. From seed 321 to 2 of 24 |
+| `bid-answers-ready` | A second buyer must bid between READY and the first buyer's lock, from a third institution. Holding every deal, to get more READYs, found nothing in 300 seeds of the smallest network, which has only two | Half the second buyers bid when READY is sent. From seed 283 to 2 of 16 |
+| `vouch-for-a-bad-tail` | One fault in about twenty is a vouch. Its old catch was a stalled network, not a lost write | Aim at vouches: 2 of 12 seeds, by promise 3 |
+| Three bugs of the keeper | The ledger came back behind its neighbours and froze, and the seed failed only when a script gave up waiting | That is now a broken promise 3. Our first version took any freeze for it, and failed three of six seeds with no bug |
+
+`base-without-its-pages` and `wait-for-a-broken-run` stall a group and lose nothing, so their promise is progress, in simulated time.
+The weakest aims are two of lost books, which catch their bugs in about one seed of 30.
+
+## The schedule
+
+A part that runs real processes waits for much of its time, yet needs its cores at once when it wakes. A part that only computes can wait. So the first kind is pinned, and the second runs on all cores
+in the kernel's idle class. A smaller part may now overtake a larger one.
+
+`cli` had five JVMs on ten shared cores. Each of a network's 16 JVMs takes about 3 s of processor time to start, so a start starved the networks of the other four. Each share now has one JVM and its own cores.
+Shares are chosen by patterns, and the last takes all that the others exclude. A dry run showed that they add up to the same 63 classes.
+
+| Considered | Why not |
+|---|---|
+| One network for all console, client and file tests | A start costs 50 core-seconds, so all these starts are about 4% of the run. Most of the classes change a whole ledger: four eyes, cards, a restore, the ladder |
+| Class-data archives for the tests' nodes | They need a class path of jars, and a training run before the tests. Not tried. It is the next thing to try, since most of `cli`'s time is JVMs starting |
+| Building old releases from time zero | With an empty Maven repository they would download the same files as the build, at the same moment. The model fills that time instead |
+
+## Tests that failed now and then
+
+| Test | Cause | Change |
+|---|---|---|
+| `ConsoleControlsTest` | It clicks during an attempt, which lapses after 10 s. A pause of 11 s before the click gave the recorded failure | Its network has attempts of ten minutes. It passes with that pause |
+| `RunbooksTest`, two cases | The trades beside them had 60 s, and the runbook starts a dozen JVMs while their ledger is down | Those trades outlast the test, and must all settle as before. The cases no longer run alone |
