@@ -31,3 +31,4 @@ The cost: a rightful new use of such a reference is refused. Books of 0.5.0 do n
 ## Test
 
 `DatesInZonesTest.aVersionIsKnownByTimesThatNoCalendarChanges`, `AmendmentsTest.noVersionActsOnceALeaderHasFoundItsAmendmentAmongTheActions`, `AmendmentSearchTest`, and `StoredBooksTest.onlyBooksThatTheFourthReleaseKeptAreSearchedForAmendments`.
+On real processes of 0.4.0 with a keeping time of 3 s, a forgotten first version was taken again before the upgrade. Its twin was refused just after it.
