@@ -23,6 +23,9 @@ So there is a third word, which is true in both runs: the seller ends as `unconf
 
 Only an outcome says it. Every trade that is matched by notes lacks that answer for a round trip, and the Java client of 0.5.0 fails on a word that it does not know. While the instruction is open, `unmatched` means "not yet", and its `waiting` text names the answer that it lacks.
 
+Our first version missed a case, which the simulator's new check found in one seed of about 700. The buyer's yes is lost in a restart, the buyer expires, and the seller asks again. A buyer that has ended answers no, whether or not it was matched.
+So a no that comes within the clocks' skew of the agreed expiry, or later, leaves the seller `unconfirmed` too, unless it then matches another.
+
 ## Test
 
-`MatchedControlsTest.aSaleWhoseLastAnswerComesJustAfterItsExpiryEndsAsMatchedToo`. `oneWhoseLastAnswerComesAfterItsDeadlineEndsAsUnconfirmed` follows it. The simulator's `MatchJudge.judgeExpired` checks every seed.
+`MatchedControlsTest.aSaleWhoseLastAnswerComesJustAfterItsExpiryEndsAsMatchedToo`. `oneWhoseLastAnswerComesAfterItsDeadlineEndsAsUnconfirmed` and `soDoesOneWhoseAnswerWasLostAndIsAskedForTooLate` follow it. The simulator's `MatchJudge.judgeExpired` checks every seed.

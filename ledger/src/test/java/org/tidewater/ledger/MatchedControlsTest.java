@@ -388,6 +388,42 @@ class MatchedControlsTest extends NamedDesks {
     assertThat(saleWhoseLastAnswerIsLateBy(10_000).isUnconfirmed()).isTrue();
   }
 
+  /** A buyer that has ended answers a repeated confirmation as it would if it had never matched. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 20_000})
+  void soDoesOneWhoseAnswerWasLostAndIsAskedForTooLate(long longerMillis) {
+    Handle sale = sale().held().with(draft -> draft.until = net.in(60_000 + longerMillis)).send();
+    talk();
+    Handle purchase = purchase().send();
+    net.hold(hop -> hop.from().equals("beta") && isMatched(purchase));
+    net.pass(purchase.now().timeline().expiryMillis() + 100 - net.nowMillis);
+    net.withTwin("alpha").forEach(copy -> copy.counterparties().rebuilt());
+    net.release();
+    net.pass(500);
+    net.restoreTwin("alpha");
+    net.pass(30_000);
+
+    assertAll(Status.EXPIRED, sale, purchase);
+    assertThat(isMatched(purchase)).isTrue();
+    assertThat(sale.now().match().isUnconfirmed()).isTrue();
+  }
+
+  @Test
+  void oneWhoseBuyerCancelledInGoodTimeEndsAsPlainlyUnmatched() {
+    Handle sale = sale().held().send();
+    talk();
+    net.hold(hop -> hop.from().equals("alpha"));
+    Handle purchase = purchase().send();
+    talk();
+    assertThat(sale.now().match().isUnconfirmed()).isTrue();
+    purchase.cancel();
+    net.release();
+    net.pass(60_000);
+
+    assertAll(Status.EXPIRED, sale);
+    assertThat(sale.now().match().isUnconfirmed()).isFalse();
+  }
+
   @Test
   void oneThatNobodyTookEndsAsPlainlyUnmatched() {
     Handle sale = sale().send();

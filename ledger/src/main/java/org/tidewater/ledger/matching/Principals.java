@@ -19,8 +19,12 @@ public interface Principals {
   /** Both sides are bound. */
   void matched(long party, HashLock hash, Match.Agreed agreed);
 
-  /** Its taker had ended, so it is to be offered again as it was instructed. */
-  void unpaired(long party);
+  /**
+   * Its taker had ended, so it is to be offered again as it was instructed.
+   *
+   * @param mayHaveMatched whether that taker may have expired as matched
+   */
+  void unpaired(long party, boolean mayHaveMatched);
 
   void counterpartyCancels(long party);
 

@@ -51,6 +51,7 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
   private static final Field ASKS_TO_CANCEL = LAYOUT.flag();
   private static final Field COUNTERPARTY_CANCELS = LAYOUT.flag();
   private static final Field HAS_BID = LAYOUT.flag();
+  private static final Field ANSWERED_LATE = LAYOUT.flag();
   private static final RowLayout.Wide OWN_SECRET = LAYOUT.wide();
 
   /** By name, the date that both sides have agreed on. By ticket, the one that its taker states. */
@@ -209,6 +210,11 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
     set(COUNTERPARTY_CANCELS, true);
   }
 
+  /** A taker's no came too late to show that it had never been matched. */
+  void noteLateAnswer() {
+    set(ANSWERED_LATE, true);
+  }
+
   /** As {@link Match#original}. */
   int original() {
     return (int) get(ORIGINAL);
@@ -217,12 +223,14 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
   /** A guess is matched by settling. */
   abstract boolean isMatched();
 
+  abstract Phase phase();
+
   @Nullable Match match() {
     if (!isByName()) {
       return null;
     }
     EarlierVersions earlier = earlier();
-    boolean hasConfirmed = is(PAIRING, Pairing.PAIRED) || is(PAIRING, Pairing.UNANSWERED);
+    boolean hasConfirmed = (is(ANSWERED_LATE) && phase() == Phase.ENDING) || is(PAIRING, Pairing.PAIRED) || is(PAIRING, Pairing.UNANSWERED);
     return new Match(
         isMatched() ? agreed() : null,
         hasConfirmed && !isMatched(),
@@ -235,7 +243,8 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
   void writeNaming(ByteWriter out) {
     ownSecret().write(out.writeVarint(pair()));
     out.writeInt(original()).writeEnum(pairing()).writeVarint(get(GUESS_END));
-    out.writeBoolean(asksToCancel()).writeBoolean(is(COUNTERPARTY_CANCELS)).writeBoolean(hasBid());
+    out.writeBoolean(asksToCancel()).writeBoolean(is(COUNTERPARTY_CANCELS));
+    out.writeByte((hasBid() ? 1 : 0) | (is(ANSWERED_LATE) ? 2 : 0));
     agreed().write(instructedDeadlineMillis(), out);
   }
 
@@ -245,7 +254,9 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
     set(GUESS_END, in.readVarint());
     set(ASKS_TO_CANCEL, in.readBoolean());
     set(COUNTERPARTY_CANCELS, in.readBoolean());
-    set(HAS_BID, in.readBoolean());
+    int flags = in.readByte();
+    set(HAS_BID, (flags & 1) != 0);
+    set(ANSWERED_LATE, (flags & 2) != 0);
     Match.Agreed agreed = Match.Agreed.read(instructedDeadlineMillis(), in);
     agreeOn(agreed.deadline(), agreed.date());
     if (paysOtherThan(agreed.cashUnits())) {

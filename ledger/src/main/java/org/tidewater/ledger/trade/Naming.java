@@ -258,8 +258,11 @@ public final class Naming implements Principals {
   }
 
   @Override
-  public void unpaired(long party) {
+  public void unpaired(long party, boolean mayHaveMatched) {
     PartyRow row = table.get(party);
+    if (mayHaveMatched) {
+      row.noteLateAnswer();
+    }
     dropAgreedTerms(row);
     row.become(Pairing.WAITING);
     parties.party(row).advance();

@@ -99,6 +99,7 @@ final class PartyRow extends NamedRow {
     setPriorityRevision(Revision.FIRST);
   }
 
+  @Override
   Phase phase() {
     return get(PHASE, PHASES);
   }
