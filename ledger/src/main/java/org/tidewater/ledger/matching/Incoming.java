@@ -238,7 +238,8 @@ final class Incoming implements Counterparties.Listener {
       long age = issuer.age();
       // A taker that was matched and has since expired gives the same answer.
       boolean mayHaveMatched =
-          !matching.fit.leavesTime(issuer.agreed(), context.nowMillis() + context.ladder().skewMillis());
+          !matching.fit.leavesTime(
+              issuer.agreed(), context.nowMillis() + context.ladder().skewMillis());
       matching.close(party);
       matching.enter(party, pair, terms, false, isAcceptance, age);
       principals.unpaired(party, mayHaveMatched);

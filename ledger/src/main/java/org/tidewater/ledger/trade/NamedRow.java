@@ -230,7 +230,10 @@ abstract sealed class NamedRow extends DatedRow permits PartyRow {
       return null;
     }
     EarlierVersions earlier = earlier();
-    boolean hasConfirmed = (is(ANSWERED_LATE) && phase() == Phase.ENDING) || is(PAIRING, Pairing.PAIRED) || is(PAIRING, Pairing.UNANSWERED);
+    boolean hasConfirmed =
+        (is(ANSWERED_LATE) && phase() == Phase.ENDING)
+            || is(PAIRING, Pairing.PAIRED)
+            || is(PAIRING, Pairing.UNANSWERED);
     return new Match(
         isMatched() ? agreed() : null,
         hasConfirmed && !isMatched(),
