@@ -61,6 +61,7 @@ If every party that knew of a write goes back or forgets, all that is left is th
 
 In the second case the ledger logs that it is going without. If the whole group then starts from those books, and the keeper has no whole run, it raises `unproved_start`.
 It serves all the same, since an ordinary power cut in such a spell looks just alike. Disks from before the spell know nothing of it, and raise nothing.
+At first it was raised unless the leader had seen a whole run. Three of sixteen seeds then raised it at an ordinary election, so it now needs a start that has found the run broken or gone.
 An alarm at every start with no whole run would cover those too. We did not choose it, since every power cut that takes a keeper would raise it, and it would be cleared unread.
 
 ## What it costs

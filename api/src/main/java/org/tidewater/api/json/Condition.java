@@ -99,6 +99,8 @@ public record Condition(
       @Nullable Boolean silent) {}
 
   /**
+   * The ledgers directly below an institution.
+   *
    * @param known how many the books have
    * @param counted how many an operator has said that it had, while it recovers from a loss
    */

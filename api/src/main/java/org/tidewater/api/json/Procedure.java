@@ -16,6 +16,8 @@ public final class Procedure {
   public record Child(@Nullable String child) {}
 
   /**
+   * Ends a suspension or a drain.
+   *
    * @param child whose suspension ends. To resume the whole ledger, leave it out
    * @param cardsConfirmed needed while {@link Condition#cardsHeld}
    */

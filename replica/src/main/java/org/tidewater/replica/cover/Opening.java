@@ -28,11 +28,10 @@ public final class Opening {
   private static boolean isUnproved(GroupMember member) {
     Recovery recovery = member.ledger().recovery();
     Protection protection = recovery.protection();
-    KeptRun run = member.admission().reachedRun();
     return recovery.isServing()
         && protection.isUnbookmarked()
         && protection.isCovered()
-        && (run == null || run.status() != KeptRun.Status.CLOSED);
+        && protection.run().equals(member.admission().cutRun());
   }
 
   private static List<Protecting> ofLosses(

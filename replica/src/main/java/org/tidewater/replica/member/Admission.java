@@ -1,5 +1,6 @@
 package org.tidewater.replica.member;
 
+import org.tidewater.ledger.command.CoverTag;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -211,6 +212,11 @@ public final class Admission {
   /** The keeper's run that this start closed, and whose end the group's best log reached. */
   public @Nullable KeptRun reachedRun() {
     return start.reachedRun();
+  }
+
+  /** The run that covered the group's best log, if this start found it broken or gone. */
+  public CoverTag cutRun() {
+    return start.cutRun();
   }
 
   /** Null unless this start is waiting for the keeper. */

@@ -2,6 +2,7 @@ package org.tidewater.replica.member;
 
 import static java.util.Objects.requireNonNull;
 
+import org.tidewater.ledger.command.CoverTag;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.consensus.RaftContext;
@@ -31,6 +32,7 @@ final class Start {
 
   private boolean halted;
   private @Nullable KeptRun reachedRun;
+  private CoverTag cutRun = CoverTag.NONE;
 
   /** A verdict that rests on what the peers lack, and when they were asked to say so again. */
   private @Nullable Verdict unconfirmed;
@@ -132,6 +134,12 @@ final class Start {
         && (basis == Verdict.Join.BY_ALL_DISKS || basis == Verdict.Join.BY_RUN)) {
       reachedRun = keeper.holdings().named();
     }
+    if (evidence.keeper() instanceof Evidence.Keeper.Heard keeper
+        && basis == Verdict.Join.BY_ALL_DISKS) {
+      KeptRun cover = keeper.holdings().find(evidence.best().run());
+      boolean isCut = cover == null || cover.status() == KeptRun.Status.BROKEN;
+      cutRun = isCut ? evidence.best().run() : CoverTag.NONE;
+    }
     rejoin.join(basis, evidence, reachedRun == null ? 0 : reachedRun.term());
     if (comeback != null) {
       comeback.setNeeded(false);
@@ -179,6 +187,11 @@ final class Start {
   /** The keeper's run that this start closed, and whose end the group's best log reached. */
   @Nullable KeptRun reachedRun() {
     return reachedRun;
+  }
+
+  /** The run that covered the group's best log, if this start found it broken or gone. */
+  CoverTag cutRun() {
+    return cutRun;
   }
 
   private void warn(String text) {

@@ -60,6 +60,7 @@ public final class Trust {
   /** Whether the ledger has cause to raise it with no cheater about. */
   boolean explains(LedgerName ledger, Alarm alarm) {
     return alarm == Alarm.UNCOVERED
+        || alarm == Alarm.UNPROVED_START
         || (alarm == Alarm.NOTE_UNREADABLE
             && (!mailIsSafe || estranged.stream().anyMatch(pair -> pair.contains(ledger))));
   }
