@@ -10,7 +10,6 @@ import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.replica.log.Loss;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.start.StartRule;
-import org.tidewater.replica.wire.KeptRun;
 
 /** A new leader's first entries, which answer for the losses that its group has saved. */
 public final class Opening {

@@ -1,10 +1,10 @@
 package org.tidewater.replica.member;
 
-import org.tidewater.ledger.command.CoverTag;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.KeeperStatus;

@@ -2,9 +2,9 @@ package org.tidewater.replica.member;
 
 import static java.util.Objects.requireNonNull;
 
-import org.tidewater.ledger.command.CoverTag;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.replica.consensus.RaftContext;
 import org.tidewater.replica.kept.Comeback;
 import org.tidewater.replica.log.Loss;
