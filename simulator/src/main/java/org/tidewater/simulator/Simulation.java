@@ -3,6 +3,9 @@ package org.tidewater.simulator;
 import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
 import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +29,8 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.backup.Backup;
 import org.tidewater.simulator.client.BalanceReading;
 import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.Deal;
@@ -280,6 +285,22 @@ public final class Simulation {
               plannedActions--;
               action.run();
             });
+  }
+
+  public byte[] backUp(LedgerName ledger) {
+    List<Answer<Backup>> answers = new ArrayList<>();
+    while (answers.isEmpty() || answers.getLast() instanceof Answer.Failed) {
+      int before = answers.size();
+      cluster.leader(ledger).orElseThrow().call(ledger, replica -> replica.backUp(answers::add));
+      runUntil("the backup is frozen", () -> answers.size() > before);
+    }
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    try {
+      ((Answer.Ok<Backup>) answers.getLast()).value().writeTo(out);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return out.toByteArray();
   }
 
   public void runFor(long millis) {
