@@ -10,7 +10,6 @@ import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.replica.log.Loss;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.start.StartRule;
-import org.tidewater.replica.wire.KeptRun;
 
 /** A new leader's first entries, which answer for the losses that its group has saved. */
 public final class Opening {
@@ -28,11 +27,10 @@ public final class Opening {
   private static boolean isUnproved(GroupMember member) {
     Recovery recovery = member.ledger().recovery();
     Protection protection = recovery.protection();
-    KeptRun run = member.admission().reachedRun();
     return recovery.isServing()
         && protection.isUnbookmarked()
         && protection.isCovered()
-        && (run == null || run.status() != KeptRun.Status.CLOSED);
+        && protection.run().equals(member.admission().cutRun());
   }
 
   private static List<Protecting> ofLosses(
