@@ -43,6 +43,7 @@ import org.tidewater.server.http.control.RebuildEndpoints;
 import org.tidewater.server.http.control.RulebookEndpoints;
 import org.tidewater.server.http.control.UpgradeEndpoints;
 import org.tidewater.server.http.control.Upgrades;
+import org.tidewater.server.http.message.MessageEndpoint;
 import org.tidewater.server.http.read.ActionEndpoint;
 import org.tidewater.server.http.read.HistoryEndpoints;
 import org.tidewater.server.http.read.IsoReads;
@@ -219,6 +220,10 @@ public final class HttpApi {
           ISSUE_BATCH,
           REDEEM_BATCH ->
           throw new IllegalStateException("a file or a batch has a reader of its own");
+      case MESSAGES -> new MessageEndpoint(request, reply).serve(body);
+      case ALLEGEMENT_NOTIFICATIONS ->
+          DeskEndpoints.allegements(
+              request, reply, page -> IsoReads.notifications(request, page, reply));
       case ADVICE -> IsoReads.advice(request, reply);
       case CONFIRMATION -> IsoReads.confirmation(request, reply);
       case ADVICES -> IsoReads.advices(request, reply);

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Consistency;
@@ -25,11 +26,13 @@ import org.tidewater.files.instruct.InstructionRow;
 import org.tidewater.files.instruct.NamedAccounts;
 import org.tidewater.files.instruct.RowVerdict;
 import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.command.ApprovalRule;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.http.caller.Caller;
@@ -113,6 +116,7 @@ final class FileSubmission {
       List<Command.Request> requests = requests(batch);
       List<Result> results =
           sideJob.read(ledger -> ledger.rehearse(caller.signed(requests), noteTime()));
+      Predicate<Command.Request> needsApproval = sideJob.read(FileSubmission::needsApproval);
       for (int i = 0; i < batch.size(); i++) {
         Result alone = results.get(i);
         note(
@@ -120,10 +124,21 @@ final class FileSubmission {
             alone instanceof Result.Done
                 ? take(rows.get(batch.get(i)).instruction(), taken)
                 : alone);
+        if (verdicts.get(batch.get(i)) instanceof RowVerdict.Acceptable(var row, _)) {
+          verdicts.set(
+              batch.get(i), new RowVerdict.Acceptable(row, needsApproval.test(requests.get(i))));
+        }
       }
     }
     onceFresh.run();
     return new FileAnswers(true, Instant.ofEpochMilli(nowMillis), verdicts);
+  }
+
+  private static Predicate<Command.Request> needsApproval(LedgerReader books) {
+    ApprovalRule rule = books.proposals().rule();
+    Rulebook rulebook = books.rulebook();
+    return request ->
+        request instanceof Command.Instruct sent && rule.covers(sent.order(), rulebook);
   }
 
   /** The ledger rehearses each row alone, but only one may take a ticket or an allegement. */
@@ -213,7 +228,7 @@ final class FileSubmission {
             place, new RowVerdict.Accepted(row, state, created || isOwn(place, instruction)));
       }
       case Result.Refused refused -> refuse(place, row.explain(caller.explain(refused)));
-      case Result.Done _ -> verdicts.set(place, new RowVerdict.Acceptable(row));
+      case Result.Done _ -> verdicts.set(place, new RowVerdict.Acceptable(row, false));
     }
   }
 
