@@ -61,36 +61,47 @@ class OverloadByNameTest {
 
   @Test
   void aColdStartAtEightTimesWhatItFirstCarries() {
-    startCold(10);
+    assertNoneIsLostOrLate(startCold(10));
   }
 
   @Test
   @ExpectedToFail(value = "cold-start-expires", withExceptions = AssertionError.class)
   void andOneAtTwelveTimes() {
-    startCold(15);
+    assertNoneIsLostOrLate(startCold(15));
   }
 
-  private static void startCold(int parts) {
+  @Test
+  void thatColdStartLosesUnderAnEighthOfWhatItSettles() {
+    assertLosesAtMost(12, startCold(15));
+  }
+
+  private static LoadModel startCold(int parts) {
     LoadModel model = new LoadModel(24, Bottleneck.LONG_TURNS, 1_000, 30).byName(true);
     model.restsTogether = true;
     model.slowSpell(parts, 800, 10_000);
     model.slowSpell(3, 800, 10_000);
     model.offer(800, 8_000);
-
-    assertNoneIsLostOrLate(model);
+    return model;
   }
 
   /** A dated trade needs notes even if it has an id. */
   @Test
   @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
   void aDateThatOpensOnANetworkThatOthersOverload() {
-    for (boolean hasIds : List.of(false, true)) {
-      LoadModel model = new LoadModel(6, Bottleneck.ALL_PROCESSORS, 500, 15).byName(hasIds);
-      var _ = model.addDate(2_000, 1, 4_000);
-      model.offer(1_000, 19_000);
+    List.of(false, true).forEach(hasIds -> assertNoneIsLostOrLate(openDateInOverload(hasIds)));
+  }
 
-      assertNoneIsLostOrLate(model);
-    }
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void thatDateLosesAtMostAboutAThirdOfWhatItSettles(boolean hasIds) {
+    assertLosesAtMost(35, openDateInOverload(hasIds));
+  }
+
+  private static LoadModel openDateInOverload(boolean hasIds) {
+    LoadModel model = new LoadModel(6, Bottleneck.ALL_PROCESSORS, 500, 15).byName(hasIds);
+    var _ = model.addDate(2_000, 1, 4_000);
+    model.offer(1_000, 19_000);
+    return model;
   }
 
   @ParameterizedTest
@@ -117,33 +128,44 @@ class OverloadByNameTest {
   @ParameterizedTest
   @CsvSource({"true, 1200", "false, 1200", "false, 1000", "false, 800"})
   void oneInWhichMostSellersAreAway(boolean hasIds, int rate) {
-    floodWithMostSellersAway(hasIds, rate);
+    assertNoneIsLostOrLate(floodWithMostSellersAway(hasIds, rate));
   }
 
   @Test
   @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
   void andAStillGreaterOneWithNoIds() {
-    List.of(1_500, 2_000, 3_000).forEach(rate -> floodWithMostSellersAway(false, rate));
+    List.of(1_500, 2_000, 3_000).forEach(rate -> assertNoneIsLostOrLate(floodWithMostSellersAway(false, rate)));
   }
 
-  private static void floodWithMostSellersAway(boolean hasIds, int rate) {
+  @ParameterizedTest
+  @ValueSource(ints = {1_500, 2_000, 3_000})
+  void thatFloodSettlesMoreThanItLoses(int rate) {
+    assertLosesAtMost(90, floodWithMostSellersAway(false, rate));
+  }
+
+  private static LoadModel floodWithMostSellersAway(boolean hasIds, int rate) {
     LoadModel model = new LoadModel(2, Bottleneck.BUYERS_BANK, 200, 15).byName(hasIds);
     model.absentSellers = 90;
     model.offer(rate, 26_000);
-
-    assertNoneIsLostOrLate(model);
+    return model;
   }
 
   private static void assertNoneIsLostOrLate(LoadModel model) {
+    assertLosesAtMost(0, model);
+  }
+
+  /** An expected failure is satisfied by a loss of any size, so each has such a bound beside it. */
+  private static void assertLosesAtMost(int percentOfSettled, LoadModel model) {
     model.offer(0, 22_000);
 
-    assertThat(model.trades.stream().filter(Trade::isSettled).count()).isPositive();
+    long settled = model.trades.stream().filter(Trade::isSettled).count();
+    assertThat(settled).isPositive();
     assertThat(model.trades.stream().filter(OverloadTest::wasToldLate).count()).as("late").isZero();
     assertThat(
             model.trades.stream()
                 .filter(trade -> OverloadTest.wasLost(trade) && !trade.sale.held())
                 .count())
         .as("lost")
-        .isZero();
+        .isLessThanOrEqualTo(settled * percentOfSettled / 100);
   }
 }

@@ -355,6 +355,12 @@ class OverloadTest {
     assertThat(unsettledAfterStalls(15_000, model -> model.buyersWhoRoundUp = 100)).isZero();
   }
 
+  /** Of about 320. */
+  @Test
+  void twoThirdsOfThoseSettleAllTheSame() {
+    assertThat(unsettledAfterStalls(15_000, model -> model.buyersWhoRoundUp = 100)).isLessThan(108);
+  }
+
   private static long unsettledAfterStalls(long termMillis) {
     return unsettledAfterStalls(termMillis, model -> model.buyersWithNoId = 30);
   }
