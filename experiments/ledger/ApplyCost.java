@@ -1,23 +1,25 @@
-import org.tidewater.network.holding.LedgerAccount;
-import org.tidewater.network.holding.Holding;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.TreeMap;
 import module java.base;
 import org.tidewater.harness.generate.*;
-import org.tidewater.network.topology.*;
+import org.tidewater.harness.generate.Load;
 import org.tidewater.harness.workload.*;
 import org.tidewater.ledger.*;
 import org.tidewater.ledger.command.*;
+import org.tidewater.ledger.command.Allocation;
+import org.tidewater.ledger.command.CommandCodec;
 import org.tidewater.ledger.config.*;
 import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.view.BalanceQuery;
+import org.tidewater.ledger.view.Balances;
+import org.tidewater.network.holding.Holding;
+import org.tidewater.network.holding.LedgerAccount;
+import org.tidewater.network.topology.*;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.*;
-import java.util.ArrayList;
-import java.util.TreeMap;
-import org.tidewater.harness.generate.Load;
-import org.tidewater.ledger.command.Allocation;
-import org.tidewater.ledger.view.BalanceQuery;
-import org.tidewater.ledger.view.Balances;
-import org.tidewater.ledger.command.CommandCodec;
+import org.tidewater.protocol.value.CardKey;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -142,12 +144,19 @@ public final class ApplyCost {
     this.workload = workload;
     this.topology = workload.topology();
     var configs = new LedgerConfigs(topology);
+    var institutions = new HashMap<LedgerName, CardKey>();
     for (LedgerName name : topology.names()) {
       nodes.put(name, new Node(configs.of(name)));
       nodes.get(name).request(new Command.Open(ISSUER), _ -> {});
-      nodes.get(name).deliveries.add(new Command.SealKey(new Secret(1, 2, 3, nodes.size())));
+      var key = new Command.SealKey(new Secret(1, 2, 3, nodes.size()));
+      nodes.get(name).deliveries.add(key);
+      // Cards bear a key that follows from that one, which the node has yet to apply.
+      var twin = new Ledger(configs.of(name));
+      twin.apply(0, key);
+      var config = twin.config();
+      institutions.put(name, config.isFund() ? institutions.get(config.securities().parent()) : twin.directory().institution());
     }
-    NamedTrades.introduce(workload, (ledger, card) -> nodes.get(ledger).request(card, _ -> {}));
+    NamedTrades.introduce(workload, institutions, (ledger, card) -> nodes.get(ledger).request(card, _ -> {}));
   }
 
   private void step() {

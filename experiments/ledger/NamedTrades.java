@@ -1,5 +1,6 @@
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.tidewater.harness.workload.Trade;
@@ -27,7 +28,7 @@ final class NamedTrades {
   }
 
   /** Gives each ledger the cards of those that it will trade with. The keys follow from the names. */
-  static void introduce(Workload workload, BiConsumer<LedgerName, Carding> apply) {
+  static void introduce(Workload workload, Map<LedgerName, CardKey> institutions, BiConsumer<LedgerName, Carding> apply) {
     Set<List<LedgerName>> pairs = new LinkedHashSet<>();
     for (Trade trade : workload.trades()) {
       if (goesByName(workload, trade)) {
@@ -40,7 +41,7 @@ final class NamedTrades {
       long other = pair.getLast().value().hashCode();
       var card = new Card(new PartyName(pair.getLast().value()), List.of(), 1, new CardKey(other, 1, 0, 0));
       var key = new PairKey(1, new Secret(own, other, 0, 0), new Secret(other, own, 0, 0));
-      apply.accept(pair.getFirst(), new Carding.Add(card, List.of(key), new Secret(own, other, 1, 1)));
+      apply.accept(pair.getFirst(), new Carding.Add(card.within(institutions.get(pair.getLast())), List.of(key), new Secret(own, other, 1, 1)));
     }
   }
 
