@@ -117,6 +117,7 @@ class ShutOutTest {
 
     startAlder();
     live.succeed("condition --ledger alder --wait");
+    live.renewProfile(ALDER);
     for (int replica = 0; replica < 3; replica++) {
       int asked = replica;
       await("a neighbour has shown it its own card", () -> heldBy(asked).revoked().contains(after));
@@ -163,8 +164,9 @@ class ShutOutTest {
     restore(backup);
     startAlder();
     live.succeed("condition --ledger alder --wait");
+    live.renewProfile(ALDER);
 
-    assertThat(credentials.issue(name, null, CredentialRole.READER, null, token))
+    assertThat(live.client(ALDER).credentials().issue(name, null, CredentialRole.READER, null, token))
         .failsWithin(Duration.ofMinutes(1))
         .withThrowableThat()
         .withMessageContaining("credential_conflict");
@@ -229,6 +231,7 @@ class ShutOutTest {
     restore(early);
     startAlder();
     live.succeed("condition --ledger alder --wait");
+    live.renewProfile(ALDER);
 
     assertThat(live.fail("backup --ledger alder --timeout 60 --to", later.toString()))
         .contains("later books");
@@ -313,6 +316,7 @@ class ShutOutTest {
     assertThat(live.fail("peers --profile", former.toString())).contains("frozen");
     live.succeed("excuse --ledger alder --child fund --timeout 60");
     live.succeed("condition --ledger alder --wait");
+    live.renewProfile(ALDER);
   }
 
   @Test

@@ -41,9 +41,10 @@ public final class LostRows {
                 Stream.of(Column.BLOCK.title(), "note"))
             .toList());
     for (InstructionRequest old : lost) {
+      // Always stated, since a column for common ids makes a sale go by name unless it says not.
       InstructionRequest anew =
           old.with(InstructionField.REFERENCE, old.reference() + ANEW)
-              .with(InstructionField.BY_NAME, old.goesByName() ? Boolean.TRUE : old.byName());
+              .with(InstructionField.BY_NAME, old.goesByName());
       if (old.securitiesAllocations() == null && old.cashAllocations() == null) {
         out.writeRecord(cells(anew, "", ""));
         continue;

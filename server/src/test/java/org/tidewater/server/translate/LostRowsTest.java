@@ -34,7 +34,7 @@ class LostRowsTest {
   void everyKindOfInstructionComesBackWithItsTerms() throws IOException {
     List<InstructionRequest> lost =
         List.of(
-            sale("=by ticket").hold(true).build().with(InstructionField.PRIORITY, 7),
+            sale("by ticket").hold(true).build().with(InstructionField.PRIORITY, 7),
             sale("by name").byName("birch").commonId("NA").build(),
             sale("named only").build().with(InstructionField.COUNTERPARTY, "birch"),
             sale("inside").internal(0).build(),
@@ -49,6 +49,12 @@ class LostRowsTest {
                 .map(old -> old.with(InstructionField.REFERENCE, old.reference() + "-anew"))
                 .map(RULES::plainest)
                 .toList());
+  }
+
+  @Test
+  void aReferenceIsNoFormula() throws IOException {
+    assertThat(throughAFile(List.of(sale("=1+1").build())).getFirst().reference())
+        .isEqualTo("'=1+1-anew");
   }
 
   @Test
