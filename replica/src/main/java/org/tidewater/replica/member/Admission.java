@@ -4,6 +4,7 @@ import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.KeeperStatus;
@@ -211,6 +212,11 @@ public final class Admission {
   /** The keeper's run that this start closed, and whose end the group's best log reached. */
   public @Nullable KeptRun reachedRun() {
     return start.reachedRun();
+  }
+
+  /** The run that covered the group's best log, if this start found it broken or gone. */
+  public CoverTag cutRun() {
+    return start.cutRun();
   }
 
   /** Null unless this start is waiting for the keeper. */
