@@ -166,7 +166,8 @@ class ShutOutTest {
     live.succeed("condition --ledger alder --wait");
     live.renewProfile(ALDER);
 
-    assertThat(live.client(ALDER).credentials().issue(name, null, CredentialRole.READER, null, token))
+    assertThat(
+            live.client(ALDER).credentials().issue(name, null, CredentialRole.READER, null, token))
         .failsWithin(Duration.ofMinutes(1))
         .withThrowableThat()
         .withMessageContaining("credential_conflict");
