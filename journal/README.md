@@ -41,6 +41,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Restoring](restoring.md) | How does a ledger know that all its replicas have gone back in time, and whose word counts? |
 | [The keeper as a process](keeper-process.md) | How is a keeper placed, trusted and stored, and what does one command need to bring a ledger back? |
 | [After a loss, always come back closed](coming-back-closed.md) | What does a ledger ask its operator, where it cannot tell what it has lost? |
+| [Passing a root's seal down](root-seal.md) | Can an institution show a root that it has lost a transfer? |
 | [Restrictions that a restore loses](lost-controls.md) | How does a ledger avoid giving back a right that it cannot remember taking away? |
 | [Days, moments and missing deadlines](days-and-moments.md) | How is a day told from a moment, and a stated deadline from none? |
 | [One matcher](one-matcher.md) | How does one matcher keep a stranger from taking a namesake's place? |

@@ -17,12 +17,12 @@ The institution still knows, but its custodian cannot tell a child that lies fro
 
 ## Why it is open
 
-None of these was built.
+No design avoids the wrong answer without letting one neighbour's outage stop a root. [The attempt](../root-seal.md) has the model and the argument.
 
 | Option | Why not |
 |---|---|
 | The custodian tells the root what its child claims, and the root stops | Any institution could then stop a root |
-| The custodian passes up the root's own seal on that settlement, which no child can forge | It looks right. It needs a new message, and a search of the root's journal while it serves, and there was no time to model and test them |
+| The custodian passes up the root's own seal on that settlement, which no child can forge | It was built, and the test passes with it. But the root still serves its old books until the custodian is rebuilt |
 | No outcome leaves a ledger before its bookmark is placed | It would not help here: a ledger goes on after 500 ms without its parent, or one outage would stop everything below it |
 
 ## Test
