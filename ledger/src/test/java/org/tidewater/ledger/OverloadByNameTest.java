@@ -134,7 +134,8 @@ class OverloadByNameTest {
   @Test
   @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
   void andAStillGreaterOneWithNoIds() {
-    List.of(1_500, 2_000, 3_000).forEach(rate -> assertNoneIsLostOrLate(floodWithMostSellersAway(false, rate)));
+    List.of(1_500, 2_000, 3_000)
+        .forEach(rate -> assertNoneIsLostOrLate(floodWithMostSellersAway(false, rate)));
   }
 
   @ParameterizedTest
