@@ -117,11 +117,12 @@ With a first guess at each aim, 39 of 62 bugs failed in some way within four see
 | `commit-on-a-minority` | It only shows in groups of five | Aim at those: 10 of 12 seeds |
 | `confirm-with-old-answers` | A read also waits for the entries that its leader has sent, and the deaf leader was sent more all the time. Our first guess was that news of its successor came too soon, and losing that news changed nothing | Half the deaf leaders get no writes after the clog. From seed 321 to 2 of 24 |
 | `bid-answers-ready` | A second buyer must bid between READY and the first buyer's lock, from a third institution. Holding every deal, to get more READYs, found nothing in 300 seeds of the smallest network, which has only two | Half the second buyers bid when READY is sent. From seed 283 to 2 of 16 |
-| `vouch-for-a-bad-tail` | One fault in about twenty is a vouch. Its old catch was a stalled network, not a lost write | Aim at vouches: 2 of 12 seeds, by promise 3 |
+| `vouch-for-a-bad-tail` | Few faults are vouches. Its old catch was a stalled network, not a lost write | Aim at vouches: 2 of 12 seeds, by promise 3 |
 | Three bugs of the keeper | The ledger came back behind its neighbours and froze, and the seed failed only when a script gave up waiting | That is now a broken promise 3. Our first version took any freeze for it, and failed three of six seeds with no bug |
 
 `base-without-its-pages` and `wait-for-a-broken-run` stall a group and lose nothing, so their promise is progress, in simulated time.
-The weakest aims are two of lost books, which catch their bugs in about one seed of 30.
+The weakest aims catch their bugs in one seed of 30 to 100: `keep-what-was-open`, `take-notes-in-any-order` and three of rebuilds.
+All 68 bugs and their controls took about 25 core-minutes on crowded cores, with the searches for the seeds that had moved.
 
 ## The schedule
 
@@ -142,4 +143,7 @@ Shares are chosen by patterns, and the last takes all that the others exclude. A
 | Test | Cause | Change |
 |---|---|---|
 | `ConsoleControlsTest` | It clicks during an attempt, which lapses after 10 s. A pause of 11 s before the click gave the recorded failure | Its network has attempts of ten minutes. It passes with that pause |
-| `RunbooksTest`, two cases | The trades beside them had 60 s, and the runbook starts a dozen JVMs while their ledger is down | Those trades outlast the test, and must all settle as before. The cases no longer run alone |
+| `RunbooksTest`, two cases | The trades beside them had 60 s, and the runbook starts a dozen JVMs while their ledger is down | Those trades outlast the test, and must all settle as before. The cases no longer run alone, and pass on two cores, in 278 s together |
+| `MembershipTest` | Not reproduced. It passed on two cores that it shared with another network and a compiler, in 793 s. Its one failure, no answer in 10 s, fits a start of other networks on its cores | None in the test. In CI it has four cores of its own |
+| `ExitCodesTest` | Not reproduced in four whole runs on two cores, three of them beside `MembershipTest`. We guessed that its release would not lock once the paused root was missed, but it passes after a pause of 6 s | None |
+| `RebuildRunbookTest` | Not reproduced in one run on two shared cores, of 329 s | None |
