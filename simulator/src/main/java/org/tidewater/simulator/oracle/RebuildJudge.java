@@ -17,6 +17,7 @@ import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Split;
@@ -68,8 +69,8 @@ public final class RebuildJudge {
   /** Each has settled where that cannot be lost, under this hash. */
   private final Map<Paper, HashLock> safe = new LinkedHashMap<>();
 
-  /** Each with the reason. */
-  private final Map<Paper, String> neverSettle = new LinkedHashMap<>();
+  /** Each had never locked in books that were lost at this time. */
+  private final Map<Paper, Long> neverSettle = new LinkedHashMap<>();
 
   private final LostReadsJudge reads;
 
@@ -155,8 +156,8 @@ public final class RebuildJudge {
     return found != null && found.status() == Status.SETTLED;
   }
 
-  public void mustNeverSettle(Paper paper, String because) {
-    neverSettle.put(paper, because);
+  public void hadNotLockedBy(Paper paper, long lossMillis) {
+    neverSettle.putIfAbsent(paper, lossMillis);
   }
 
   /** Its desk has sent it in a new epoch, which makes it a new instruction. */
@@ -175,12 +176,18 @@ public final class RebuildJudge {
   /** Nothing that a loss has ended acts again, and nothing that was safe is lost. */
   public void judgeOldWork() {
     safe.keySet().forEach(paper -> judgeAnswer(paper, Status.SETTLED));
-    neverSettle.forEach((paper, because) -> {
-      if (isSettled(paper)) {
+    neverSettle.forEach((paper, lossMillis) -> {
+      if (isSettled(paper) && !hadLockedBy(paper, lossMillis)) {
         throw Promise.AT_MOST_ONCE.broken(
-            "%s %s, and is now %s".formatted(paper.reference(), because, lookUp(paper)));
+            "%s had never locked when its books were lost, and is now %s".formatted(paper.reference(), lookUp(paper)));
       }
     });
+  }
+
+  /** A keeper may hold an entry that no replica had applied when it was struck. */
+  private boolean hadLockedBy(Paper paper, long millis) {
+    Milestones timeline = outcomeOf(paper).timeline();
+    return timeline != null && timeline.attempts() > 0 && timeline.lockedMillis() <= millis;
   }
 
   public void judge(List<Paper> papers) {

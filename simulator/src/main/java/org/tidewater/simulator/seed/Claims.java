@@ -38,6 +38,7 @@ final class Claims {
 
   private final Set<Paper> idleAtTheBlow = new HashSet<>();
   private final List<Paper> lostMoves = new ArrayList<>();
+  private long blowMillis;
 
   Claims(Simulation simulation, PaperTrail trail, RebuildJudge judge, Dice dice) {
     this.simulation = simulation;
@@ -47,6 +48,7 @@ final class Claims {
   }
 
   void beforeLossOf(Set<LedgerName> victims) {
+    blowMillis = simulation.world().timeline().wallMillis();
     outcomesAtTheBlow.clear();
     idleAtTheBlow.clear();
     for (Paper paper : trail.papers()) {
@@ -80,7 +82,7 @@ final class Claims {
     for (Paper paper : own) {
       Status outcome = outcomesAtTheBlow.get(paper);
       if (idleAtTheBlow.contains(paper)) {
-        judge.mustNeverSettle(paper, "had never locked when its books were lost");
+        judge.hadNotLockedBy(paper, blowMillis);
       }
       if (outcome != null && trail.told(paper) == null && !dice.percent(UNHEARD_PERCENT)) {
         trail.tell(paper, outcome);
