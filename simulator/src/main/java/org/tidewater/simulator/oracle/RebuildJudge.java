@@ -179,7 +179,8 @@ public final class RebuildJudge {
     neverSettle.forEach((paper, lossMillis) -> {
       if (isSettled(paper) && !hadLockedBy(paper, lossMillis)) {
         throw Promise.AT_MOST_ONCE.broken(
-            "%s had never locked when its books were lost, and is now %s".formatted(paper.reference(), lookUp(paper)));
+            "%s had never locked when its books were lost, and is now %s"
+                .formatted(paper.reference(), lookUp(paper)));
       }
     });
   }
