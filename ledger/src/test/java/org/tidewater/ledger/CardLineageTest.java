@@ -75,6 +75,20 @@ class CardLineageTest {
   }
 
   @Test
+  void norIsOneUnderAFormerNameThatIsFreeAgain() {
+    add(printed("beta", 1, NAME));
+    revoke(1);
+    add(printed("gamma", 1, NAME));
+    add(printed("beta", 2, "World Fund"));
+    revoke(1);
+
+    assertThat(add(printed("beta", 3, NAME))).isEqualTo(Refusal.CARD_RENAMED);
+    net.apply("alpha", new Carding.Revoke(new PartyName("World Fund"), 2));
+    assertThat(add(printed("beta", 3, NAME))).isNull();
+    assertThat(add(printed("beta", 4, "World Fund"))).isEqualTo(Refusal.CARD_RENAMED);
+  }
+
+  @Test
   void aRevocationCoversCardsThatWereNeverAdded() {
     add(printed("beta", 1, NAME));
     revoke(1);

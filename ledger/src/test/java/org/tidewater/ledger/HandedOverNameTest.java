@@ -25,6 +25,7 @@ import org.tidewater.protocol.value.Scope;
 /** Beta revokes alpha with payments open, and gives the name "alpha" to gamma. */
 class HandedOverNameTest extends NamedDesks {
   private static final PartyName ALPHA = new PartyName("alpha");
+  private static final String BIC = "ALPHGB2L";
 
   HandedOverNameTest() {
     Cards.add(net, "gamma", Cards.newest(net, "beta"));
@@ -83,6 +84,32 @@ class HandedOverNameTest extends NamedDesks {
     handOver();
 
     assertThat(payment().cents(5).amend(payment, 1)).isEqualTo(revoked(Field.COUNTERPARTY));
+  }
+
+  @Test
+  void norOneThatGivesAnotherOfItsCounterpartysNames() {
+    Handle payment = payment().with(draft -> draft.counterparty = BIC).send();
+    handOver();
+
+    assertThat(payment().amend(payment, 1)).isEqualTo(revoked(Field.COUNTERPARTY));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norDoesOneFollowAnAliasThatHasMovedToAnotherCard(boolean afterARevocation) {
+    Handle payment = payment().with(draft -> draft.counterparty = BIC).send();
+    if (afterARevocation) {
+      revoke();
+    }
+    Cards.rotate(net, "alpha");
+    assertThat(Cards.add(net, "beta", Cards.of("alpha", 2))).isEqualTo(Result.DONE);
+    assertThat(Cards.add(net, "beta", Cards.of("gamma", 1, BIC))).isEqualTo(Result.DONE);
+
+    assertThat(payment().with(draft -> draft.counterparty = BIC).cents(5).amend(payment, 1))
+        .isEqualTo(new Result.Refused(Refusal.NAME_PASSED_ON, Field.COUNTERPARTY));
+    talkLater();
+    assertThat(allegements("gamma")).isEmpty();
+    assertThat(payment().cents(5).amend(payment, 2)).isInstanceOf(Result.Accepted.class);
   }
 
   @Test

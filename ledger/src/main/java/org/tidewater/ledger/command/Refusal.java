@@ -28,6 +28,8 @@ public enum Refusal {
       "this ledger has no card with that name, BIC or LEI; an operator adds the counterparty's card first"),
   COUNTERPARTY_REVOKED(
       "that counterparty's card is revoked, or is of 0.4.0; an operator must add a new one of the same ledger"),
+  NAME_PASSED_ON(
+      "another ledger has been given that name since this instruction was accepted; amend it with a name that is still on its counterparty's card, or cancel it and instruct anew"),
   INTERNAL_BY_NAME(
       "parties under one institution trade by ticket, with internal, since notes would leave the institution"),
   TICKET_BY_NAME("an instruction goes by name or by ticket, and not by both"),

@@ -113,7 +113,20 @@ final class CardIndex {
         || !known.keys.fits(card)) {
       return Refusal.CARD_CONFLICT;
     }
-    return hasNameOf(known, card) ? null : Refusal.CARD_RENAMED;
+    return hasNameOf(known, card) && !(known.keys.isEmpty() && hasReturned(owner, card))
+        ? null
+        : Refusal.CARD_RENAMED;
+  }
+
+  /**
+   * Whether a revoked owner has come back under another name. Its ledger keeps one record of their
+   * matches, so it must never be two counterparties at once.
+   */
+  private boolean hasReturned(String owner, Card card) {
+    int revoked = revokedUpTo.getOrDefault(owner, 0);
+    return ofSameOwner(card)
+        .filter(one -> !one.keys.isEmpty() && one.keys.cards().getLast().generation() > revoked)
+        .anyMatch(one -> awaits(one, card));
   }
 
   private @Nullable Contact holderOf(PartyName name) {

@@ -13,7 +13,6 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.matching.Matching;
-import org.tidewater.protocol.value.PartyName;
 
 /**
  * An amendment is a whole instruction under the reference of an unmatched one. Its number orders it
@@ -44,16 +43,13 @@ record Amendments(Parties parties, PastRefusals refusals) {
       return refuse(Refusal.NOTHING_TO_AMEND);
     } else if (open.predatesLoss()) {
       return refuse(Refusal.PREDATES_LOSS);
-    } else if (parties.naming().isRevoked(open) && namesTheSame(open.order(), order)) {
-      // Another ledger may have that name by now.
-      return new Result.Refused(Refusal.COUNTERPARTY_REVOKED, Field.COUNTERPARTY);
+    }
+    Refusal lost =
+        order instanceof Order.Settle next ? parties.naming().whyNotAmend(open, next) : null;
+    if (lost != null) {
+      return new Result.Refused(lost, Field.COUNTERPARTY);
     }
     return open.hasLock() || isBound(open) ? refuse(Refusal.ATTEMPT_UNDER_WAY) : null;
-  }
-
-  private static boolean namesTheSame(Order.Settle before, Order after) {
-    PartyName name = after instanceof Order.Settle settle ? settle.names().counterparty() : null;
-    return name != null && name.key().equals(requireNonNull(before.names().counterparty()).key());
   }
 
   private boolean isBound(PartyRow row) {

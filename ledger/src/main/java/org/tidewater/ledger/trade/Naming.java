@@ -13,6 +13,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.command.Subtree;
@@ -229,6 +230,24 @@ public final class Naming implements Principals {
 
   boolean isRevoked(PartyRow row) {
     return row.isByName() && !counterparties.get(row.pair()).isLive();
+  }
+
+  /** An amendment may choose another counterparty, but must not follow a name to its next holder. */
+  @Nullable Refusal whyNotAmend(PartyRow row, Order.Settle next) {
+    PartyName name = next.names().counterparty();
+    if (!row.isByName() || name == null) {
+      return null;
+    }
+    Counterparty own = counterparties.get(row.pair());
+    PartyName earlier = requireNonNull(row.order().names().counterparty());
+    if (Stream.concat(Stream.of(earlier), own.names().stream())
+        .noneMatch(known -> known.key().equals(name.key()))) {
+      return null;
+    } else if (!own.isLive()) {
+      return Refusal.COUNTERPARTY_REVOKED;
+    }
+    Counterparty holder = counterparties.find(name);
+    return holder == null || holder.number() == own.number() ? null : Refusal.NAME_PASSED_ON;
   }
 
   @Override
