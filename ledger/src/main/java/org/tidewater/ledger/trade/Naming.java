@@ -232,7 +232,7 @@ public final class Naming implements Principals {
     return row.isByName() && !counterparties.get(row.pair()).isLive();
   }
 
-  /** An amendment may choose another counterparty, but must not follow a name to its next holder. */
+  /** An amendment may name another party, but must not follow a name to its next holder. */
   @Nullable Refusal whyNotAmend(PartyRow row, Order.Settle next) {
     PartyName name = next.names().counterparty();
     if (!row.isByName() || name == null) {
