@@ -40,9 +40,12 @@ was first written down there, from a run on that code or on code shortly before 
 | [Rejoining](rejoining.md) | How does a replica come back with a disk that may be old? |
 | [Restoring](restoring.md) | How does a ledger know that all its replicas have gone back in time, and whose word counts? |
 | [The keeper as a process](keeper-process.md) | How is a keeper placed, trusted and stored, and what does one command need to bring a ledger back? |
+| [After a loss, always come back closed](coming-back-closed.md) | What does a ledger ask its operator, where it cannot tell what it has lost? |
+| [Passing a root's seal down](root-seal.md) | Can an institution show a root that it has lost a transfer? |
 | [Restrictions that a restore loses](lost-controls.md) | How does a ledger avoid giving back a right that it cannot remember taking away? |
 | [Days, moments and missing deadlines](days-and-moments.md) | How is a day told from a moment, and a stated deadline from none? |
 | [One matcher](one-matcher.md) | How does one matcher keep a stranger from taking a namesake's place? |
+| [A counterparty is one ledger for good](one-ledger-for-good.md) | Who gets the open trades when a card is revoked, and its name is given to another? |
 | [One trunk between two institutions](one-trunk.md) | How do funds match by notes without showing which of them trades? |
 | [One pool of boxes for an institution](one-pool-of-boxes.md) | How do funds match by notes without showing how many they are? |
 | [A reference has one state under four eyes](one-state-a-reference.md) | What becomes of a reference that waits for approval? |
@@ -98,6 +101,8 @@ was first written down there, from a run on that code or on code shortly before 
 | [Cheaper applying](cheaper-applying.md) | What work can a trade do without, why did that not halve its cost, and how is a long line woken? |
 | [A flat book](flat-book.md) | How are balances and postings laid out, and how is a large book read without a pause? |
 | [Files](files.md) | Who reads a file, what becomes of its good rows, and how is a long account named? |
+| [Stated terms](stated-terms.md) | Which terms of a file or a form were dropped with no word, and what becomes of them now? |
+| [The ISO 20022 link](iso-link.md) | How is a hold by message made safe to send again, and what is left to build? |
 | [A truthful console](console-truth.md) | How does a page add up, and know that its figures are old? |
 | [Declared totals](declared-totals.md) | How is a damaged file told from a whole one, when their bytes can be the same? |
 | [Misread files](misread-files.md) | Which columns are passed over, how is a shifted cell seen, and when are two references one? |

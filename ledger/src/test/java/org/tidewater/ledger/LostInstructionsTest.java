@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.archive.FinishedListing;
 import org.tidewater.ledger.command.Access;
@@ -364,6 +365,27 @@ class LostInstructionsTest extends LostSpanFixture {
 
     assertSettled(claim(purchase));
     assertThat(holdings()).containsExactly(40L, 0L, 600L);
+  }
+
+  @Test
+  @ExpectedToFail(value = "parent-rebuild-sets-child-back", withExceptions = AssertionError.class)
+  void aChildThatLacksNothingServesOnThroughItsParentsRebuild() {
+    assertThatItServesOnIfItsBankIsRebuiltAfter(60_000);
+  }
+
+  @Test
+  void itDoesOnceItsOwnLossIsAnHourOld() {
+    assertThatItServesOnIfItsBankIsRebuiltAfter(3_600_000);
+  }
+
+  private void assertThatItServesOnIfItsBankIsRebuiltAfter(long millis) {
+    rebuild("beta");
+    net.nowMillis += millis;
+    net.apply("beta", new Command.Tick());
+    backUp();
+    rebuildAsFarAsPossible(List.of("bank2"));
+
+    assertThat(beta().recovery().isServing()).isTrue();
   }
 
   private List<String> lostList() {

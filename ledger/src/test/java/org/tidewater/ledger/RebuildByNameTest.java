@@ -25,6 +25,7 @@ import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
@@ -34,6 +35,7 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.SettlementDate;
@@ -215,6 +217,30 @@ class RebuildByNameTest extends RebuildFixture {
         .isEqualTo(new Result.Refused(Refusal.DECIDED_OTHERWISE, Field.HASH));
 
     decideThatItSettled();
+    assertPaid(400, orders);
+  }
+
+  @Test
+  void anOperatorGivesTheAmountThatNobodyClaims() {
+    Map<String, Command.Instruct> orders = settleAndForgetTheCash(400, "");
+    Rebuild atRoot = net.ledgers.get("C").rebuild();
+    assertThat(atRoot.lackingAmounts()).hasSize(1);
+    HashLock hash = atRoot.lackingAmounts().getFirst();
+    Leg cash = new Leg(EURO, new Amount(400));
+
+    assertThat(net.apply("C", new Clearing.StateLeg(hash, new Leg(SHARE, new Amount(400)))))
+        .isEqualTo(new Result.Refused(Refusal.ASSET_NOT_HELD_HERE, Field.ASSET));
+    assertThat(net.apply("C", new Clearing.StateLeg(hash, cash))).isEqualTo(Result.DONE);
+    assertThat(net.apply("C", new Clearing.StateLeg(hash, cash))).isEqualTo(Result.DONE);
+    assertThat(net.apply("C", new Clearing.StateLeg(hash, new Leg(EURO, new Amount(390)))))
+        .isEqualTo(new Result.Refused(Refusal.AMOUNT_NOT_LOST, Field.HASH));
+
+    assertThat(net.ledgers.get("C").rebuild().lackingAmounts()).isEmpty();
+    assertThat(net.ledgers.get("C").rebuild().suspense().legsUnder(hash))
+        .extracting(Settlement::signedUnits)
+        .containsExactlyInAnyOrder(400L, -400L);
+    claimAt("beta", orders);
+    claimAt("alpha", orders);
     assertPaid(400, orders);
   }
 

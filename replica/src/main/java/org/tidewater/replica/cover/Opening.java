@@ -1,5 +1,6 @@
 package org.tidewater.replica.cover;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -15,6 +16,25 @@ public final class Opening {
   private Opening() {}
 
   public static List<Protecting> of(GroupMember member, boolean mayBeOld, RandomGenerator random) {
+    List<Protecting> findings = new ArrayList<>(ofLosses(member, mayBeOld, random));
+    if (mayBeOld && isUnproved(member)) {
+      findings.add(new Protecting.UnprovedStart());
+    }
+    return findings;
+  }
+
+  /** Nothing could show it if the disks lacked their last work. It may just as well lack none. */
+  private static boolean isUnproved(GroupMember member) {
+    Recovery recovery = member.ledger().recovery();
+    Protection protection = recovery.protection();
+    return recovery.isServing()
+        && protection.isUnbookmarked()
+        && protection.isCovered()
+        && protection.run().equals(member.admission().cutRun());
+  }
+
+  private static List<Protecting> ofLosses(
+      GroupMember member, boolean mayBeOld, RandomGenerator random) {
     Recovery recovery = member.ledger().recovery();
     Protection protection = recovery.protection();
     Set<Loss> losses = member.admission().unansweredLosses();

@@ -28,6 +28,8 @@ public final class Refusals {
     if (refused.allocation().isPresent()) {
       String leg = refused.field() == Field.CASH_ACCOUNT ? "cash" : "securities";
       field = leg + "_allocations[" + refused.allocation().getAsInt() + "].account";
+    } else if (refused.reason() == Refusal.UNLISTED_FRACTION) {
+      field = refused.field() == Field.ASSET ? "amount" : "quantity";
     }
     String remedy = refused.repeated() ? STANDS + newTry(first.code()) : "";
     return ApiError.of(first.code(), field, first.message() + remedy);
@@ -184,7 +186,8 @@ public final class Refusals {
       case OVERLOADED, MEMORY_FULL, HISTORY_FULL, OUT_OF_TURN -> ErrorCode.OVERLOADED;
       case FROZEN, WITHHELD -> ErrorCode.FROZEN;
       case DRAINING -> ErrorCode.DRAINING;
-      case NOT_WAITING, CHILD_NEEDED, CARDS_UNCONFIRMED, LIMIT_LOWERED -> ErrorCode.INVALID_VALUE;
+      case NOT_WAITING, CHILD_NEEDED, CARDS_UNCONFIRMED, AMOUNT_NOT_LOST, LIMIT_LOWERED ->
+          ErrorCode.INVALID_VALUE;
       case NOT_AN_INSTITUTION -> ErrorCode.NOT_AN_INSTITUTION;
       case CARD_CONFLICT,
           CARD_OF_ANOTHER,

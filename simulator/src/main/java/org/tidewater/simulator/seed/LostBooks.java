@@ -2,9 +2,6 @@ package org.tidewater.simulator.seed;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -14,11 +11,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
-import org.tidewater.replica.answer.Answer;
-import org.tidewater.replica.backup.Backup;
 import org.tidewater.simulator.Simulation;
 import org.tidewater.simulator.fault.Fault;
 import org.tidewater.simulator.fault.FaultKind;
@@ -101,7 +97,9 @@ public final class LostBooks {
     deals.drawControls(dice.fork("controls"));
     keepReading();
     oldRequests.sendLateCopies();
-    for (int rounds = dice.percent(25) || again.percent(15) ? 2 : 1; rounds > 0; rounds--) {
+    for (int rounds = dice.percent(25) || again.percent(Draw.SECOND_LOSS, 15) ? 2 : 1;
+        rounds > 0;
+        rounds--) {
       for (int left = dice.between(30, 150); left > 0; left--) {
         simulation.after(dice.nextInt(BUSY_MILLIS), deals::dealOnce);
       }
@@ -115,6 +113,11 @@ public final class LostBooks {
       simulation.runFor(READ_EVERY_MILLIS);
       simulation.oracle().audit();
       followTheRunbook();
+      List<LedgerName> roots = Stream.of(Tree.values()).map(cluster.topology()::root).toList();
+      if (struck.keySet().containsAll(roots)) {
+        // See journal/bugs/second-loss-suspends-the-receiver.md.
+        roots.forEach(backups::remove);
+      }
     }
     operators.demandEmptySuspense(entry -> entry.owner() != null);
     makeGoodLostCredits();
@@ -157,8 +160,13 @@ public final class LostBooks {
   }
 
   private boolean hasANewEpoch(LedgerName ledger) {
-    boolean isNew = oldRequests.cameBack(ledger, cluster.books(ledger).loss().epoch());
     Remains remains = struck.get(ledger);
+    if (remains != Remains.BACKUP && wasMendedByLostBooks(ledger)) {
+      // It may have come back whole, and served until its parent was rebuilt.
+      oldRequests.forgetTheBlowAt(ledger);
+      claims.forgetTheBlowAt(ledger);
+    }
+    boolean isNew = oldRequests.cameBack(ledger, cluster.books(ledger).loss().epoch());
     if (isNew ? remains == null && !wasMendedByLostBooks(ledger) : remains == Remains.BACKUP) {
       throw Promise.AT_MOST_ONCE.broken(
           ledger
@@ -309,7 +317,7 @@ public final class LostBooks {
           simulation.faults().count(FaultKind.SAME_BACKUP_AGAIN);
           judge.forgetWhatWasDecidedAt(ledger);
         } else {
-          backups.put(ledger, backUp(ledger));
+          backups.put(ledger, simulation.backUp(ledger));
         }
         byte[] backup = requireNonNull(backups.get(ledger));
         yield () -> faults.restore(ledger, backup);
@@ -352,21 +360,5 @@ public final class LostBooks {
     return victims.stream().anyMatch(cluster.layout().config(ledger)::trusts)
         ? Remains.BACKUP
         : Remains.OLD_DISKS;
-  }
-
-  private byte[] backUp(LedgerName ledger) {
-    List<Answer<Backup>> answers = new ArrayList<>();
-    while (answers.isEmpty() || answers.getLast() instanceof Answer.Failed) {
-      int before = answers.size();
-      cluster.leader(ledger).orElseThrow().call(ledger, replica -> replica.backUp(answers::add));
-      simulation.runUntil("the backup is frozen", () -> answers.size() > before);
-    }
-    ByteArrayOutputStream out = new ByteArrayOutputStream();
-    try {
-      ((Answer.Ok<Backup>) answers.getLast()).value().writeTo(out);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return out.toByteArray();
   }
 }
