@@ -140,6 +140,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Checks of work and heap](work-and-heap-checks.md) | How do we know that an input's work, and a full ledger's heap, are bounded? |
 | [Loosened checks of replicas](loosened-checks-of-replicas.md) | What do the checks of recovery, clocks and slow disks demand now? |
 | [Loosened checks](loosened-checks.md) | Which checks were changed after they failed, and what do they demand now? |
+| [Checks that were changed for 0.6.0](checks-changed-for-0.6.md) | Is each replacement as strict as the check that it replaced? |
 | [The rigs apart from the node](rigs-apart.md) | How are the test rigs kept out of the jar that holds money, and which checks stay twice? |
 | [Quick CI](quick-ci.md) | How do all the checks run in a quarter of an hour? |
 | [Bugs](bugs.md) | Which real bugs were found, and by what? Those since 0.2.0 have [a page each](bugs) |
