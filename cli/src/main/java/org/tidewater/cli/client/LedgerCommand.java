@@ -91,6 +91,9 @@ public abstract class LedgerCommand extends Subcommand {
   /** Refuses options that do not go together, before the ledger is looked for. */
   protected void checkOptions() {}
 
+  /** Asks single replicas, before any call that needs a majority of them. */
+  protected void checkReplicas(ClientProfile found) {}
+
   /**
    * Never true of a command that instructs or controls an instruction, or a script that is run
    * again after a loss would act again.
@@ -113,6 +116,7 @@ public abstract class LedgerCommand extends Subcommand {
         requireWithin("--replica", replica, 0, found.addresses().size() - 1);
         options = options.pinnedTo(replica);
       }
+      checkReplicas(found);
       LedgerClient client = connector.client(found, options);
       long epoch = worksInAnyEpoch() ? client.credentials().whoAmI().join().epoch() : found.epoch();
       boolean done =

@@ -53,11 +53,15 @@ public final class LimitsCommand extends ProcedureCommand {
   }
 
   @Override
-  protected boolean run(LedgerClient client) throws IOException {
+  protected void checkReplicas(ClientProfile profile) {
     Integer memoryMib = raises.get(Json.name(Limit.MEMORY_MIB));
     if (memoryMib != null) {
-      requireHeaps(memoryMib);
+      requireHeaps(profile, memoryMib);
     }
+  }
+
+  @Override
+  protected boolean run(LedgerClient client) {
     raises.forEach((limit, value) -> client.operator().raiseLimit(limit, value).join());
     Map<String, Integer> limits = client.operator().freshCondition().join().limits();
     print(
@@ -72,8 +76,7 @@ public final class LimitsCommand extends ProcedureCommand {
    * The ledger knows only the heap of the replica that is asked. One that is down checks at its
    * start.
    */
-  private void requireHeaps(int memoryMib) throws IOException {
-    ClientProfile profile = readProfile();
+  private void requireHeaps(ClientProfile profile, int memoryMib) {
     List<String> addresses = profile.addresses();
     ClientOptions once = ClientOptions.DEFAULT.withTimeout(timeout()).withoutRetries();
     // All are dialled first, since a check keeps the room only for a while.
