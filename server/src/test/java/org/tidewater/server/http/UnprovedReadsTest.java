@@ -13,6 +13,12 @@ import org.tidewater.server.http.route.Endpoint;
 
 class UnprovedReadsTest extends WithClient {
   private static final String MARK = "Tidewater-Consistency";
+  private static final String STATUS_QUERY =
+      """
+      <Document xmlns='urn:iso:std:iso:20022:tech:xsd:sese.021.001.06'><SctiesTxStsQry><StsAdvcReqd>
+        <Nb><LngNb>sese.024.001.13</LngNb></Nb><Refs><AcctOwnrTxId>r</AcctOwnrTxId></Refs>
+      </StsAdvcReqd></SctiesTxStsQry></Document>
+      """;
 
   static Stream<Endpoint> reads() {
     return Arrays.stream(Endpoint.values()).filter(one -> one.parameters().contains("consistency"));
@@ -24,9 +30,10 @@ class UnprovedReadsTest extends WithClient {
     Instant deadline = Instant.now().plusSeconds(600);
     client.instruct(InstructionRequest.receive("r", deadline).leg(SHARES, 1, "a").build()).join();
     String path = endpoint.path().replace("{reference}", "r") + "?consistency=";
+    String body = endpoint == Endpoint.MESSAGES ? STATUS_QUERY : "";
 
-    var unproved = rig.send(OPERATOR, "GET", path + "as_it_stands", "");
-    var fresh = rig.send(OPERATOR, "GET", path + "fresh", "");
+    var unproved = rig.send(OPERATOR, endpoint.method(), path + "as_it_stands", body);
+    var fresh = rig.send(OPERATOR, endpoint.method(), path + "fresh", body);
 
     assertThat(unproved.statusCode()).as(unproved.body()).isEqualTo(200);
     assertThat(unproved.headers().firstValue(MARK)).contains("as_it_stands");
