@@ -28,6 +28,8 @@ was first written down there, from a run on that code or on code shortly before 
 | [Wide disasters](wide-disasters.md) | How do both ends of a link compare their balances, and what did losing any set of ledgers show? |
 | [Lost matches](lost-matches.md) | How does a rebuilt ledger know which instructions were matched? |
 | [Epochs](epochs.md) | What may a request from before a loss still do? |
+| [Guarding epochs](guarding-epochs.md) | How do we know that no old request acts? |
+| [The shape of `trade`](shape-of-trade.md) | How can a usual trade be one row and one path, and what goes in the next level? |
 | [Quarantine](quarantine.md) | How can desks send their lost requests again, with nothing done twice or to the wrong account? |
 | [The new epoch in a user's hands](next-step.md) | How is a new epoch taken up, so that no old script acts, and how does an operator know the next step? |
 | **The system** | |
@@ -144,6 +146,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [The rigs apart from the node](rigs-apart.md) | How are the test rigs kept out of the jar that holds money, and which checks stay twice? |
 | [Quick CI](quick-ci.md) | How do all the checks run in a quarter of an hour? |
 | [Bugs](bugs.md) | Which real bugs were found, and by what? Those since 0.2.0 have [a page each](bugs) |
+| [What 0.6.0 costs](cost-of-0.6.md) | Did its fixes slow the burst? |
 | [What the fixes of 0.3.0 cost](cost-of-the-fixes.md) | Did they slow a trade, and what do they refuse? |
 | [What the keeper and the index cost](cost-of-the-keeper-and-index.md) | Does the burst still run, and at what price? |
 | [Bursts and names](bursts-and-names.md) | The first figures for an auction, tight cash, trades by name, live upgrades and a rebuild |

@@ -171,7 +171,9 @@ public final class Trading implements AutoCloseable {
         if (error == null) {
           throw e;
         }
-        if (!error.code().isWorthRetrying() && error.code() != ErrorCode.BOOKS_LOST) {
+        boolean followsALoss =
+            error.code() == ErrorCode.BOOKS_LOST && !error.message().contains("never lost work");
+        if (!error.code().isWorthRetrying() && !followsALoss) {
           throw new ApiException(error);
         }
         Thread.sleep(PAUSE);
