@@ -16,18 +16,17 @@ The API's holds name the revision that their sender saw, so a late copy undoes n
 
 The ledger already remembers, for good, the digests of requests whose copies it must turn away. So the replica logs the control and two such digests in one entry: one of the id, and one of the id with the content. The second tells a copy from a reuse.
 
-It has three costs.
+It has one cost.
 
-- A first copy that is held up, and is never sent again, can still arrive after its sender's next request. The API's revisions shut that out. The manual says to send a file again before any request that reverses it.
-- Each digest makes the ledger take a checksum of its cards, which a file's refusal needs and a hold does not. So an entry has at most 25 requests.
-- If a card or the calendar changes between the read and the entry, the control acts and its id is not kept. The answer is then `unknown_outcome`, and the next copy keeps it.
+A first copy that is held up, and is never sent again, can still arrive after its sender's next request. The API's revisions shut that out. The manual says to send a file again before any request that reverses it.
 
-A control that carried its message's id would remove the last two. It needs a change to the ledger's commands.
+The first version logged the digests with the command that records a refused file, which the ledger refuses if a card or a rule has changed since the replica's read. The control in the same entry still acted. That was taken for a small cost, since the answer was `unknown_outcome` and the next copy kept the id. It was the very fault that the id is there to stop: with an operator changing a rule, a file of releases that was sent again lifted 25 of 50 later holds. `Command.UseUp` now keeps a digest whatever has changed.
 
 ## Smaller choices
 
 - **An endpoint of its own.** `POST files` refuses a file whole, and answers in three formats. Requests are independent of each other, and are answered only in ISO 20022. So one file cannot yet mix a sese.023 with its cancel.
 - **A sound message in a refused file is not `Rjctd`.** The same reference may be open from an earlier file, and a back office would mark a live instruction as dead. It gets `RTRY`. For the same reason a failed query gets `QRJT`.
+- **A query fails alone.** At first each one waited for both parents, and its failure ended the file. While a parent was cut off, no hold behind a query could be placed, however often the file was sent. A query now asks only whom its look-up would, and gets `QRJT` where that would fail. A file waits once for a silent tree.
 - **A block's cash is confirmed as it was booked.** The largest allocation absorbs a difference within the tolerance, so the stated amounts would not add up to what was paid.
 - **Schemas.** ISO's files are not in the repository, so the tests derive a schema from Prowide's classes. That has the elements, their order and which are required, but no codes, lengths or patterns. `-Diso.schemas=FOLDER` uses ISO's own. No schema of sese.021 was at hand.
 

@@ -91,6 +91,7 @@ class EpochTest extends LostSpanFixture {
         new Control.Prioritise(CLIENT, open, 9, Revision.ANY),
         new Command.Invalid(CLIENT, new Reference("invalid")),
         new Command.TurnedAway(CLIENT, "file", beta().grounds()),
+        new Command.UseUp(CLIENT, "message"),
         new Approving.Decide("0".repeat(32), true),
         new Access.Issue(desk),
         new Access.Revoke(desk.name()),

@@ -381,6 +381,17 @@ class IsoLinkTest {
   }
 
   @Test
+  void anAllegementWithNoDateSaysSoInACodeThatItsSchemaAllows() throws Exception {
+    instruct(ALDER, sale("undated", 4_321).hold(true));
+    LiveNetwork.await(
+        "birch hears", () -> live.succeed("allegements --ledger birch --iso").contains(">4321<"));
+
+    assertThat(valid(live.succeed("allegements --ledger birch --iso")))
+        .map(one -> one.at("Unit") + " " + one.at("SttlmDt/DtCd/Prtry/Id"))
+        .contains("4321 UKWN");
+  }
+
+  @Test
   void theSchemasTakeThisTestsOwnMessagesAndNoBrokenOne() throws Exception {
     String modification = modify("x", "x", HOLD).replaceAll("<AppHdr.*AppHdr>", "");
     for (String message : List.of(cancel("x"), query("x"), modification)) {

@@ -13,6 +13,7 @@ import org.tidewater.files.Problem;
 import org.tidewater.files.Problems;
 import org.tidewater.files.Total;
 import org.tidewater.files.iso.Element;
+import org.tidewater.files.iso.Header;
 import org.tidewater.files.iso.Messages;
 import org.tidewater.files.iso.ServiceRequest;
 import org.tidewater.files.iso.ServiceRequest.Kind;
@@ -61,6 +62,7 @@ public final class ServiceFile implements Messages.Reader {
     messages = number;
     for (Kind kind : Kind.values()) {
       if (kind.message().root().equals(message.name())) {
+        checkHeader(number, kind);
         requests.addAll(new ServiceMessage(kind, message, id()).requests());
       }
     }
@@ -78,6 +80,16 @@ public final class ServiceFile implements Messages.Reader {
     } else if (claim.readings().stream().noneMatch(stated -> stated.compareTo(count) == 0)) {
       problems.add(
           new Problem(0, "", claim.origin() + " is not " + count + ", as its messages are"));
+    }
+  }
+
+  /** One that names another kind may be a lost message's, and its id with it. */
+  private void checkHeader(long number, Kind kind) {
+    if (header != null) {
+      Header.check(
+          header,
+          List.of(kind.message().name()),
+          (path, why) -> problems.add(new Problem(number, "AppHdr/" + path, why)));
     }
   }
 

@@ -26,7 +26,7 @@ final class ServiceMessage {
 
   /** An instruction is found by its owner's reference alone. */
   private static final String OTHER_IDS =
-      "AcctSvcrTxId,MktInfrstrctrTxId,CtrPtyMktInfrstrctrTxId,PrcrTxId,PoolId,CmonId,TradId";
+      "AcctSvcrTxId,MktInfrstrctrTxId,CtrPtyMktInfrstrctrTxId,PrcrTxId,PoolId,CmonId,TradId,UnqTxIdr";
 
   private static final Map<Kind, Checklist> ELEMENTS =
       Map.of(
@@ -45,7 +45,7 @@ final class ServiceMessage {
               .only("StsAdvcReqd/Nb/ShrtNb", "024 548"),
           Kind.MODIFICATION,
           forAnAccount()
-              .read("ReqDtls/Ref/AcctOwnrTxId ReqDtls/HldInd/Ind ReqDtls/Prty/Nmrc")
+              .read("ReqDtls/Ref/AcctOwnrTxId ReqDtls/HldInd ReqDtls/HldInd/Ind ReqDtls/Prty/Nmrc")
               .passOver("ReqDtls/Ref/" + OTHER_IDS + " ReqDtls/HldInd/Rsn/AddtlInf")
               .only("ReqDtls/HldInd/Rsn/Cd/Cd", "PTYH"));
 
@@ -62,7 +62,7 @@ final class ServiceMessage {
   }
 
   private static Checklist forAnAccount() {
-    return new Checklist().read("SfkpgAcct/Id").passOver("AcctOwnr SfkpgAcct/Tp,Nm");
+    return new Checklist().read("SfkpgAcct/Id").passOver("Id/Id,CreDtTm MsgOrgtr MsgRcpt AcctOwnr SfkpgAcct/Tp,Nm");
   }
 
   /** One at least, so that every message gets an answer. */
@@ -121,7 +121,7 @@ final class ServiceMessage {
   }
 
   private Asks modification(Element part) {
-    String held = value(part, Words::flag, "HldInd/Ind");
+    String held = value(part, Words::flag, "HldInd/Ind", "HldInd");
     Integer priority = value(part, Priorities::fromIso, "Prty/Nmrc");
     if (id == null) {
       faults.add("it needs a business header before it, whose BizMsgIdr tells it from a copy");

@@ -6,7 +6,7 @@ import java.util.function.BiConsumer;
 import org.tidewater.files.Problems;
 
 /** A business header, which can say that its message is not to be acted on. */
-final class Header {
+public final class Header {
   static final Set<String> NAMES = Set.of("AppHdr", "BizAppHdr");
 
   /** Each of its values marks a message as sent for information only. */
@@ -24,7 +24,7 @@ final class Header {
   private Header() {}
 
   /** Gives {@code faults} a path and a reason. A kind is such as {@code sese.023}. */
-  static void check(Element header, List<String> kinds, BiConsumer<String, String> faults) {
+  public static void check(Element header, List<String> kinds, BiConsumer<String, String> faults) {
     ELEMENTS.check(header, faults);
     for (Element child : header.children()) {
       boolean namesKind = child.name().equals("MsgDefIdr") || child.name().equals("MsgName");

@@ -31,7 +31,12 @@ public final class Sese028 {
           out.put("SttlmTpAndAddtlParams/SctiesMvmntTp", details.movement());
           out.put("SttlmTpAndAddtlParams/Pmt", details.payment());
           out.put("TradDtls/TradDt/Dt/Dt", alleged.tradeDate());
-          details.writeSettlementDate(out, "TradDtls/SttlmDt");
+          if (alleged.settlementDate() == null) {
+            // The standard gives this message no such code of its own.
+            out.proprietary("TradDtls/SttlmDt/DtCd/Prtry", "UKWN");
+          } else {
+            details.writeSettlementDate(out, "TradDtls/SttlmDt");
+          }
           out.put("FinInstrmId/ISIN", isin);
           details.writeQuantity(out, "QtyAndAcctDtls/SttlmQty");
           Details.writeTransactionType(out);

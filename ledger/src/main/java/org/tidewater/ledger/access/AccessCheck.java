@@ -58,6 +58,7 @@ public final class AccessCheck {
           instruct.client().equals(grant.client()) ? check(grant, instruct.order()) : FORBIDDEN;
       case Command.Invalid item -> item.client().equals(grant.client()) ? null : FORBIDDEN;
       case Command.TurnedAway item -> item.client().equals(grant.client()) ? null : FORBIDDEN;
+      case Command.UseUp item -> item.client().equals(grant.client()) ? null : FORBIDDEN;
       case Control control -> check(grant.subtree(), control);
       case Approving.Decide _ -> null;
       default -> operatorsOnly(grant);

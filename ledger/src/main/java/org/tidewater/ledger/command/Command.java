@@ -29,6 +29,7 @@ public sealed interface Command {
           Command.InOrder,
           Command.Invalid,
           Command.TurnedAway,
+          Command.UseUp,
           Command.Admit,
           Command.RaiseLimit,
           Command.RequireTotals,
@@ -151,6 +152,12 @@ public sealed interface Command {
    *     the calendar, the rule of totals and the cards
    */
   record TurnedAway(ClientId client, String digest, int grounds) implements Request {}
+
+  /**
+   * Has every later copy of a request turned away. It shares the request's log entry, and nothing
+   * that lets the request act can refuse it.
+   */
+  record UseUp(ClientId client, String digest) implements Request {}
 
   /** Ends an instruction now if it holds no lock, and otherwise if its attempt fails. */
   record Cancel(ClientId client, Reference reference) implements Control {}

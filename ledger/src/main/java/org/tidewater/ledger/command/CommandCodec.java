@@ -56,6 +56,10 @@ public final class CommandCodec {
         refused.client().write(out.writeByte(47));
         out.writeString(refused.digest()).writeInt(refused.grounds());
       }
+      case Command.UseUp used -> {
+        used.client().write(out.writeByte(48));
+        out.writeString(used.digest());
+      }
       case Control control -> ControlCodec.write(control, out.writeByte(3));
       case Access access -> AccessCodec.write(access, out.writeByte(ACCESS));
       case Command.ClearAlarms clear -> clear.revision().write(out.writeByte(4));
@@ -185,6 +189,7 @@ public final class CommandCodec {
           new Command.InOrder(in.readInt(), ClientId.read(in), in.readNullable(Reference::read));
       case 13 -> new Command.Invalid(ClientId.read(in), Reference.read(in));
       case 47 -> new Command.TurnedAway(ClientId.read(in), in.readString(), in.readInt());
+      case 48 -> new Command.UseUp(ClientId.read(in), in.readString());
       case 3 -> ControlCodec.read(in);
       case ACCESS -> AccessCodec.read(in);
       case 4 -> new Command.ClearAlarms(Revision.read(in));

@@ -54,6 +54,7 @@ record Dispatch(
       case Command.Claim claim -> claims.claim(claim.request());
       case Command.Invalid _ -> new Result.Refused(Refusal.INVALID_ITEM, Field.NONE);
       case Command.TurnedAway refused -> remember(refused);
+      case Command.UseUp used -> refusals.note(used);
       case Command.Admit admit -> admit(admit.child());
       case Carding.Revoke revoke -> refusals.guard(revoke, () -> counterparties.change(revoke));
       case Carding.Add add when !counterparties.trusts(add.card()) ->

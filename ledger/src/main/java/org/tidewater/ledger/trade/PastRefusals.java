@@ -150,6 +150,11 @@ final class PastRefusals {
         new Result.Refused(Refusal.INVALID_ITEM, Field.NONE));
   }
 
+  Result note(Command.UseUp request) {
+    keep(Subject.screened(request.client(), request.digest()), USED_BY_CONTROL);
+    return Result.DONE;
+  }
+
   /** Whether it has been refused, and its sender has not heard of that. */
   boolean stands(Subject subject, ClientId client, long afterRefusal) {
     StoredRefusal latest = archive.latestRefusal(subject);

@@ -3,6 +3,7 @@ package org.tidewater.server.http.message;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -23,10 +24,10 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.LookUp;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.http.caller.Caller;
@@ -34,7 +35,7 @@ import org.tidewater.server.http.side.SideJob;
 import org.tidewater.server.translate.InstructionViews;
 import org.tidewater.server.translate.Refusals;
 
-/** The next few requests of a file: one read of the books, and then at most one log entry. */
+/** The next few requests of a file: a read of the books, and then at most one log entry. */
 final class MessageBatch {
   /** Each may be about a block, which is read whole on the loop. */
   private static final int MOST = 25;
@@ -56,7 +57,6 @@ final class MessageBatch {
   private final MessageIds ids;
   private final List<ServiceRequest> requests = new ArrayList<>();
   private volatile long nowMillis;
-  private volatile int grounds;
 
   /** Takes the first of {@code left}, up to one that must see what another of them has done. */
   MessageBatch(Caller caller, SideJob job, Consistency ofQueries, List<ServiceRequest> left) {
@@ -82,10 +82,12 @@ final class MessageBatch {
     return nowMillis;
   }
 
-  List<ServiceAnswer> carryOut() {
-    Set<Tree> trees = consistency == Consistency.FRESH ? EnumSet.allOf(Tree.class) : Set.of();
-    List<Found> found = job.read(trees, this::lookUp);
-    List<Step> steps = found.stream().map(this::plan).toList();
+  /** {@code silent} has the trees that this file has asked in vain, and gains any more. */
+  List<ServiceAnswer> carryOut(Set<Tree> silent) {
+    List<Found> own = job.read(this::lookUp);
+    List<Found> fresh = consistency == Consistency.FRESH ? freshen(own, silent) : own;
+    List<Found> found = fresh == null ? own : fresh;
+    List<Step> steps = found.stream().map(fresh == null ? this::planAlone : this::plan).toList();
     List<ServiceRequest> unused =
         found.stream().filter(one -> one.use() == MessageIds.Use.NONE).map(Found::request).toList();
     Iterator<Result> results =
@@ -98,9 +100,43 @@ final class MessageBatch {
     return answers;
   }
 
+  /** Asks only the trees that a look-up of each would. Null if one of them does not answer. */
+  private @Nullable List<Found> freshen(List<Found> own, Set<Tree> silent) {
+    Set<Tree> trees = EnumSet.noneOf(Tree.class);
+    own.forEach(one -> trees.addAll(treesToAsk(one)));
+    if (!Collections.disjoint(trees, silent)) {
+      return null;
+    }
+    try {
+      return trees.isEmpty() ? own : job.read(trees, this::lookUp);
+    } catch (ApiException e) {
+      if (e.error().code() != ErrorCode.NOT_FRESH) {
+        throw e;
+      }
+      silent.addAll(trees);
+      return null;
+    }
+  }
+
+  private Set<Tree> treesToAsk(Found found) {
+    return found.instruction() == null ? Set.of() : found.instruction().treesToAsk(nowMillis);
+  }
+
+  /** For a query with no word from above. Its failure must not stop the requests behind it. */
+  private Step planAlone(Found found) {
+    if (treesToAsk(found).isEmpty()
+        || LookUp.outOfTime(requireNonNull(found.instruction())) instanceof Answer.Ok) {
+      return plan(found);
+    }
+    String why =
+        "a ledger above is cut off, so no status is sure; ask again, or with"
+            + " consistency=as_it_stands (--as-it-stands)";
+    return new Step(
+        found.request(), null, new ServiceAnswer.Rejected(found.request(), "OTHR", why), null);
+  }
+
   private List<Found> lookUp(LedgerReader books) {
     nowMillis = caller.replica().agreedMillis();
-    grounds = books.grounds();
     return requests.stream()
         .map(request -> new Found(request, lookUp(request, books), ids.useOf(request, books)))
         .toList();
@@ -206,7 +242,7 @@ final class MessageBatch {
   /** Returns the results of the controls, once the ledger has the ids that are {@code unused}. */
   private List<Result> submit(List<Control> controls, List<ServiceRequest> unused) {
     List<Command.Request> entry = new ArrayList<>(controls);
-    unused.forEach(request -> entry.addAll(ids.usingUp(request, grounds)));
+    unused.forEach(request -> entry.addAll(ids.usingUp(request)));
     if (entry.isEmpty()) {
       return List.of();
     }
@@ -217,15 +253,6 @@ final class MessageBatch {
           case Answer.Failed<List<Result>>(Failure failure) ->
               throw new ApiException(Refusals.of(failure));
         };
-    for (Result result : results.subList(controls.size(), results.size())) {
-      if (result instanceof Result.Refused refused
-          && (refused.reason() == Refusal.GROUNDS_CHANGED || caller.explain(refused).retry())) {
-        throw new ApiException(
-            ErrorCode.UNKNOWN_OUTCOME,
-            null,
-            caller.explain(refused).message() + "; send the file again");
-      }
-    }
     return results.subList(0, controls.size());
   }
 

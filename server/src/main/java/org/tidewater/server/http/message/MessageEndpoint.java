@@ -6,7 +6,9 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
@@ -19,6 +21,7 @@ import org.tidewater.files.iso.Market;
 import org.tidewater.files.iso.ServiceAnswer;
 import org.tidewater.files.iso.ServiceRequest;
 import org.tidewater.files.iso.Writer;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.route.Request;
@@ -65,13 +68,14 @@ public final class MessageEndpoint {
     ByteChunks bytes = new ByteChunks();
     Market market = new PublishedMarket(caller.rulebook());
     List<ServiceAnswer> refusals = new ArrayList<>();
+    Set<Tree> silent = EnumSet.noneOf(Tree.class);
     Writer.many(
         bytes,
         out -> {
           for (int from = 0; from < requests.size(); ) {
             MessageBatch batch =
                 new MessageBatch(caller, job, consistency, requests.subList(from, requests.size()));
-            List<ServiceAnswer> answers = carryOut(batch, requests.subList(0, from));
+            List<ServiceAnswer> answers = carryOut(batch, silent, requests.subList(0, from));
             Instant now = Instant.ofEpochMilli(batch.nowMillis());
             answers.forEach(answer -> answer.write(out, now, market));
             answers.stream().filter(ServiceAnswer::isRefusal).forEach(refusals::add);
@@ -89,9 +93,9 @@ public final class MessageEndpoint {
   }
 
   /** Once a request may have acted, no error may say that nothing was done. */
-  private static List<ServiceAnswer> carryOut(MessageBatch batch, List<ServiceRequest> before) {
+  private static List<ServiceAnswer> carryOut(MessageBatch batch, Set<Tree> silent, List<ServiceRequest> before) {
     try {
-      return batch.carryOut();
+      return batch.carryOut(silent);
     } catch (ApiException | CompletionException e) {
       ApiError error = ApiException.errorOf(e);
       if (error == null

@@ -31,11 +31,11 @@ record MessageIds(ClientId client) {
         : Use.BY_ANOTHER;
   }
 
-  List<Command.TurnedAway> usingUp(ServiceRequest request, int grounds) {
+  List<Command.UseUp> usingUp(ServiceRequest request) {
     return isKept(request)
         ? List.of(
-            new Command.TurnedAway(client, digest(id(request)), grounds),
-            new Command.TurnedAway(client, digest(content(request)), grounds))
+            new Command.UseUp(client, digest(id(request))),
+            new Command.UseUp(client, digest(content(request))))
         : List.of();
   }
 
