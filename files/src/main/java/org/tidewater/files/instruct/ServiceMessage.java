@@ -62,7 +62,9 @@ final class ServiceMessage {
   }
 
   private static Checklist forAnAccount() {
-    return new Checklist().read("SfkpgAcct/Id").passOver("Id/Id,CreDtTm MsgOrgtr MsgRcpt AcctOwnr SfkpgAcct/Tp,Nm");
+    return new Checklist()
+        .read("SfkpgAcct/Id")
+        .passOver("Id/Id,CreDtTm MsgOrgtr MsgRcpt AcctOwnr SfkpgAcct/Tp,Nm");
   }
 
   /** One at least, so that every message gets an answer. */

@@ -81,11 +81,15 @@ class MessagesTest {
   @Test
   void aHeaderThatNamesAnotherKindOfMessageStopsItsFile() throws Exception {
     String file =
-        modify("h", "one", HOLD).replace("</AppHdr>", "<MsgDefIdr>sese.021.001.06</MsgDefIdr></AppHdr>");
+        modify("h", "one", HOLD)
+            .replace("</AppHdr>", "<MsgDefIdr>sese.021.001.06</MsgDefIdr></AppHdr>");
 
     assertThat(rig.send(OPERATOR, "POST", "messages", file).body())
         .contains("nothing in this file", "MsgDefIdr");
-    assertThat(send(file.replace("sese.021", "sese.030"))).singleElement().asString().contains("<Cmpltd");
+    assertThat(send(file.replace("sese.021", "sese.030")))
+        .singleElement()
+        .asString()
+        .contains("<Cmpltd");
   }
 
   @Test

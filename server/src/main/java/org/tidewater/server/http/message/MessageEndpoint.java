@@ -93,7 +93,8 @@ public final class MessageEndpoint {
   }
 
   /** Once a request may have acted, no error may say that nothing was done. */
-  private static List<ServiceAnswer> carryOut(MessageBatch batch, Set<Tree> silent, List<ServiceRequest> before) {
+  private static List<ServiceAnswer> carryOut(
+      MessageBatch batch, Set<Tree> silent, List<ServiceRequest> before) {
     try {
       return batch.carryOut(silent);
     } catch (ApiException | CompletionException e) {
