@@ -52,7 +52,7 @@ public final class Intake {
     if (!tooOld && batch.after() != batch.id() && !seen.containsKey(batch.after())) {
       return new PeerMessage.Gap(batch.round());
     }
-    while (!seen.isEmpty() && isForgettable(seen.firstEntry().getValue(), nowMillis)) {
+    while (!seen.isEmpty() && isForgettable(seen.firstEntry().getValue(), appliedIndex, nowMillis)) {
       horizon = Math.max(horizon, seen.pollFirstEntry().getValue().horizon());
     }
     // Neither a batch that is too old nor any before it will be taken, so the next need not wait.
@@ -70,8 +70,10 @@ public final class Intake {
     return null;
   }
 
-  private boolean isForgettable(Seen oldest, long nowMillis) {
-    return seen.size() >= REMEMBERED || nowMillis - oldest.atMillis() > REMEMBERED_MILLIS;
+  /** While the log stands still, forgetting a batch would make every new one too old. */
+  private boolean isForgettable(Seen oldest, long appliedIndex, long nowMillis) {
+    return seen.size() >= REMEMBERED
+        || (nowMillis - oldest.atMillis() > REMEMBERED_MILLIS && oldest.horizon() < appliedIndex);
   }
 
   public boolean isEmpty() {
