@@ -52,7 +52,8 @@ public final class Intake {
     if (!tooOld && batch.after() != batch.id() && !seen.containsKey(batch.after())) {
       return new PeerMessage.Gap(batch.round());
     }
-    while (!seen.isEmpty() && isForgettable(seen.firstEntry().getValue(), appliedIndex, nowMillis)) {
+    while (!seen.isEmpty()
+        && isForgettable(seen.firstEntry().getValue(), appliedIndex, nowMillis)) {
       horizon = Math.max(horizon, seen.pollFirstEntry().getValue().horizon());
     }
     // Neither a batch that is too old nor any before it will be taken, so the next need not wait.
