@@ -302,7 +302,8 @@ public final class Ledger implements StateMachine {
         isInDoubt && found instanceof Balances.Page page ? new Balances.InDoubt(page) : found;
   }
 
-  private @Nullable Refusal whyUnreadable(BalanceQuery query) {
+  @Override
+  public @Nullable Refusal whyUnreadable(BalanceQuery query) {
     if (parts.context.isFrozen()) {
       return Refusal.FROZEN;
     }

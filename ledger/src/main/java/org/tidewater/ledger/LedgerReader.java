@@ -163,6 +163,9 @@ public interface LedgerReader {
 
   Balances balances(BalanceQuery query);
 
+  /** Why those balances would be refused at any account that exists, or null. It sums nothing. */
+  @Nullable Refusal whyUnreadable(BalanceQuery query);
+
   /** Every row that a query with no limit gives, as of now. Any thread may take the answer. */
   Supplier<Balances> allBalances(BalanceQuery query);
 

@@ -65,9 +65,9 @@ public final class LostCommand extends LedgerCommand {
     }
     // Counted first, so that one which ends meanwhile is not missed by both reads.
     long undecided = undecided(client, whose);
-    List<InstructionState> lost = lost(client, whose);
+    List<InstructionState> lost = lost(client, whose, loss);
     if (out != null) {
-      write(lost, out);
+      write(lost, loss, out);
     } else if (printsJson()) {
       lost.forEach(state -> print(state, ""));
     } else {
@@ -82,12 +82,12 @@ public final class LostCommand extends LedgerCommand {
     return undecided == 0;
   }
 
-  private void write(List<InstructionState> lost, Path file) throws IOException {
+  private void write(List<InstructionState> lost, Loss loss, Path file) throws IOException {
     spareProfile(file);
-    List<InstructionRequest> rows = new ArrayList<>();
+    List<LostRows.Lost> rows = new ArrayList<>();
     for (InstructionState state : lost) {
       if (state.instruction() != null) {
-        rows.add(state.instruction());
+        rows.add(LostRows.Lost.of(state, loss));
       } else {
         note(state.reference() + " is no trade or transfer, so enter it anew by itself");
       }
@@ -97,7 +97,7 @@ public final class LostCommand extends LedgerCommand {
   }
 
   /** Suspense fails a fresh read. The replica has just proved that it is up to date, in whoami. */
-  private static List<InstructionState> lost(LedgerClient client, String whose) throws IOException {
+  private static List<InstructionState> lost(LedgerClient client, String whose, Loss loss) throws IOException {
     List<InstructionState> lost = new ArrayList<>();
     Set<String> seen = new HashSet<>();
     FinishedCommand.read(
@@ -110,6 +110,9 @@ public final class LostCommand extends LedgerCommand {
             lost.add(state);
           }
         });
+    // What an earlier loss ended, and was instructed anew, must not come back beside its successor.
+    lost.removeIf(state ->
+        LostRows.isFromEarlierLoss(state, loss) && seen.contains(LostRows.anew(state.reference())));
     return lost.reversed();
   }
 

@@ -1,24 +1,31 @@
 package org.tidewater.files.instruct;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Share;
+import org.tidewater.api.json.InstructionState;
+import org.tidewater.api.json.Loss;
 import org.tidewater.files.Shares;
 
 /** A CSV file that instructs anew what a ledger has ended as lost. */
 public final class LostRows {
   /** The old reference stays used. The new one is always the same, so that no row acts twice. */
   private static final String ANEW = "-anew";
+
+  private static final int LONGEST_REFERENCE = 128;
 
   private static final List<InstructionField> FIELDS =
       Stream.of(InstructionField.values())
@@ -30,9 +37,42 @@ public final class LostRows {
   private static final String UNFIT =
       "its cash accounts do not pair with its securities accounts, so instruct it by itself";
 
+  /** An instruction as it had stood, and what its desk must know before it sends it anew. */
+  public record Lost(InstructionRequest terms, String note) {
+    /** It is held unless the books know that its desk still wanted it to settle. */
+    public static Lost of(InstructionState state, Loss latest) {
+      String note;
+      if (isFromEarlierLoss(state, latest)) {
+        note = "held: it ended in an earlier loss, so you may have replaced or dropped it";
+      } else if (state.cancelRequested()) {
+        note = "held: you had asked to cancel it";
+      } else {
+        note = state.held() ? "held, as it was" : "";
+      }
+      return new Lost(
+          requireNonNull(state.instruction())
+              .with(InstructionField.HOLD, note.isEmpty() ? null : Boolean.TRUE),
+          note);
+    }
+  }
+
   private LostRows() {}
 
-  public static void write(List<InstructionRequest> lost, OutputStream bytes) throws IOException {
+  public static boolean isFromEarlierLoss(InstructionState state, Loss latest) {
+    Instant ended = requireNonNull(state.finishedAt());
+    return !ended.isAfter(latest.from()) && ended.isBefore(latest.until());
+  }
+
+  /** The reference under which this one is instructed anew. */
+  public static String anew(String reference) {
+    if (reference.length() + ANEW.length() <= LONGEST_REFERENCE) {
+      return reference + ANEW;
+    }
+    String end = "-" + UUID.nameUUIDFromBytes(reference.getBytes(UTF_8)) + ANEW;
+    return reference.substring(0, LONGEST_REFERENCE - end.length()) + end;
+  }
+
+  public static void write(List<Lost> lost, OutputStream bytes) throws IOException {
     // Not closed, since that would close the caller's stream.
     CsvWriter out = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(bytes);
     out.writeRecord(
@@ -40,17 +80,18 @@ public final class LostRows {
                 FIELDS.stream().map(InstructionField::title),
                 Stream.of(Column.BLOCK.title(), "note"))
             .toList());
-    for (InstructionRequest old : lost) {
+    for (Lost one : lost) {
+      InstructionRequest old = one.terms();
       // Always stated, since a column for common ids makes a sale go by name unless it says not.
       InstructionRequest anew =
-          old.with(InstructionField.REFERENCE, old.reference() + ANEW)
+          old.with(InstructionField.REFERENCE, anew(old.reference()))
               .with(InstructionField.BY_NAME, old.goesByName());
       if (old.securitiesAllocations() == null && old.cashAllocations() == null) {
-        out.writeRecord(cells(anew, "", ""));
+        out.writeRecord(cells(anew, "", one.note()));
         continue;
       }
       List<InstructionRequest> rows = rowsOfBlock(anew);
-      rows.forEach(row -> out.writeRecord(cells(row, "true", "")));
+      rows.forEach(row -> out.writeRecord(cells(row, "true", one.note())));
       if (rows.isEmpty()) {
         // With no account the file is refused, which is better than a row that is missing.
         InstructionRequest bare =

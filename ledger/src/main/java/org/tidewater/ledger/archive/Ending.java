@@ -28,6 +28,7 @@ public record Ending(
     long deadlineMillis,
     Status status,
     boolean cancelRequested,
+    boolean lostOnHold,
     @Nullable Milestones timeline,
     @Nullable Match match,
     SettlementDate takersDate) {
@@ -36,7 +37,7 @@ public record Ending(
   public static Ending local(Reference reference, Order order, Status status, ByteWriter scratch) {
     byte[] stored = StoredOrder.encode(reference, order, scratch);
     return new Ending(
-        reference, stored, 1, null, false, 0, status, false, null, null, SettlementDate.NONE);
+        reference, stored, 1, null, false, 0, status, false, false, null, null, SettlementDate.NONE);
   }
 
   @Nullable HashLock usedHash() {

@@ -30,6 +30,7 @@ record StoredOutcome(int client, Instruction instruction) {
   private static final int STATUS = 0x0f;
   private static final int CANCEL_REQUESTED = 0x10;
   private static final int TAKERS_DATE = 0x20;
+  private static final int LOST_ON_HOLD = 0x40;
   private static final int VERSION_TWO = 0x80;
 
   /** What follows the order. */
@@ -86,6 +87,7 @@ record StoredOutcome(int client, Instruction instruction) {
     return VERSION_TWO
         | (ending.cancelRequested() ? CANCEL_REQUESTED : 0)
         | (ending.takersDate().isStated() ? TAKERS_DATE : 0)
+        | (ending.lostOnHold() ? LOST_ON_HOLD : 0)
         | ending.status().ordinal();
   }
 
@@ -109,6 +111,7 @@ record StoredOutcome(int client, Instruction instruction) {
     String reference = Compact.readText(in);
     Order order = OrderCodec.read(in, abridgement);
     boolean hasTakersDate = (in.peekByte(0) & TAKERS_DATE) != 0;
+    boolean lostOnHold = (in.peekByte(0) & LOST_ON_HOLD) != 0;
     End end = (in.peekByte(0) & VERSION_TWO) != 0 ? readEnd(order, in) : readVersionOneEnd(in);
     Match match =
         order instanceof Order.Settle named && named.byName() != null
@@ -131,7 +134,8 @@ record StoredOutcome(int client, Instruction instruction) {
             end.timeline(),
             null,
             match,
-            hasTakersDate ? SettlementDate.read(in) : SettlementDate.NONE));
+            hasTakersDate ? SettlementDate.read(in) : SettlementDate.NONE,
+            lostOnHold));
   }
 
   private static End readEnd(Order order, ByteReader in) {

@@ -21,6 +21,7 @@ import org.tidewater.protocol.value.Tree;
  * @param standing absent once it has its outcome
  * @param match absent unless it goes by name
  * @param takersDate one that only a ticket's taker stated, and told its issuer under 0.5.0
+ * @param lostOnHold whether it has ended as lost, and its desk had it on hold
  */
 public record Instruction(
     Reference reference,
@@ -34,7 +35,8 @@ public record Instruction(
     @Nullable Milestones timeline,
     @Nullable Standing standing,
     @Nullable Match match,
-    SettlementDate takersDate) {
+    SettlementDate takersDate,
+    boolean lostOnHold) {
   /** The two legs leave the cash root together, so the second is due this long after the first. */
   public static final long OTHER_LEG_MILLIS = 1_000;
 
@@ -62,7 +64,8 @@ public record Instruction(
         timeline,
         standing,
         null,
-        SettlementDate.NONE);
+        SettlementDate.NONE,
+        false);
   }
 
   /** The ticket that it was given or that it sent, if this is a trade or a transfer by ticket. */
@@ -117,7 +120,8 @@ public record Instruction(
         timeline,
         stands,
         matches,
-        takersDate);
+        takersDate,
+        lostOnHold);
   }
 
   /** When its present version was taken, or 0 if it has no timeline. */
@@ -125,6 +129,10 @@ public record Instruction(
     return Math.max(
         timeline == null ? 0 : timeline.instructedMillis(),
         match == null ? 0 : match.amendedMillis());
+  }
+
+  public boolean isHeld() {
+    return standing == null ? lostOnHold : standing.held();
   }
 
   public boolean isUnmatched() {

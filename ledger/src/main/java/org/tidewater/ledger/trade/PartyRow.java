@@ -485,6 +485,7 @@ final class PartyRow extends NamedRow {
         instructedDeadlineMillis(),
         status,
         isCancelRequested(),
+        status == Status.LOST && hold().outlastsAnApproval(),
         timeline(expiryMillis),
         match(),
         takersDate());

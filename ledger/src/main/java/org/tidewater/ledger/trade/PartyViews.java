@@ -155,7 +155,8 @@ final class PartyViews {
         row.timeline(context.headroom().expiryMillis(row.scope(), row.deadline())),
         standing,
         row.match(),
-        row.takersDate());
+        row.takersDate(),
+        false);
   }
 
   /** With its whole order, and the allegement that it nearly matches. */

@@ -80,7 +80,7 @@ public final class InstructionViews {
         client.value(),
         status(instruction, nowMillis),
         instruction.cancelRequested(),
-        standing != null && standing.held(),
+        instruction.isHeld(),
         standing == null ? null : standing.holdRevision().number(),
         standing == null ? null : standing.priority(),
         standing == null ? null : standing.priorityRevision().number(),

@@ -149,7 +149,7 @@ class FilesByNameTest {
 
     assertThat(read(sheet.toString(UTF_8), false)).containsEntry("common_id", id);
     sheet.reset();
-    LostRows.write(List.of(sale), sheet);
+    LostRows.write(List.of(new LostRows.Lost(sale, "")), sheet);
     assertThat(read(sheet.toString(UTF_8), false)).containsEntry("common_id", id);
   }
 

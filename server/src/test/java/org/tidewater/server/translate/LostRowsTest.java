@@ -65,6 +65,16 @@ class LostRowsTest {
   }
 
   @Test
+  void theLongestReferencesStayApart() throws IOException {
+    String stem = "r".repeat(127);
+
+    assertThat(throughAFile(List.of(sale(stem + "1").build(), sale(stem + "2").build())))
+        .extracting(InstructionRequest::reference)
+        .hasSize(2)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void aBlockThatRowsCannotSayStopsTheFile() {
     Map<String, Long> three = new TreeMap<>(Map.of("f/x", 5L, "f/y", 7L, "f/z", 9L));
 
@@ -86,7 +96,7 @@ class LostRowsTest {
   private static List<InstructionRequest> throughAFile(List<InstructionRequest> lost)
       throws IOException {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
-    LostRows.write(lost, file);
+    LostRows.write(lost.stream().map(terms -> new LostRows.Lost(terms, "a note")).toList(), file);
     return InstructionFile.read(
             "lost.csv",
             file.toByteArray(),

@@ -70,11 +70,10 @@ public final class HistoryEndpoints {
     BookRead read = new BookRead(request);
     Period period = periodOf(request);
     boolean asCsv = request.choice("format", Statement.Format.values()) == Statement.Format.CSV;
-    BalanceQuery account = whetherReadable(read);
     read.run(
         ledger ->
             new Look(
-                ledger.balances(account),
+                whetherReadable(ledger, read),
                 ledger.historyOf(read.account()),
                 ledger.nowMillis(),
                 linkPosition(ledger, read.account())),
@@ -174,9 +173,8 @@ public final class HistoryEndpoints {
     var query = new FinishedListing.Query(read.account(), period.fromMillis(), period.toMillis());
     Shelf shelf = caller.replica().inspect().shelf();
     String fileName = "finished-" + caller.replica().name() + ".jsonl";
-    BalanceQuery account = whetherReadable(read);
     read.run(
-        ledger -> new Finished(ledger.balances(account), ledger.finished(query)),
+        ledger -> new Finished(whetherReadable(ledger, read), ledger.finished(query)),
         reply,
         look -> {
           requireReadable(look.account(), read);
@@ -208,9 +206,16 @@ public final class HistoryEndpoints {
     }
   }
 
-  /** Only a refusal matters, so it asks for the tree that has few assets. */
-  private static BalanceQuery whetherReadable(BookRead read) {
-    return new BalanceQuery(read.account(), Tree.CASH, null, 0, null, 1);
+  /** Only a refusal matters, so it sums only the tree that has few assets. */
+  private static Balances whetherReadable(LedgerReader ledger, BookRead read) {
+    Refusal doubt =
+        ledger.whyUnreadable(
+            read.withConsistency(
+                new BalanceQuery(read.account(), read.tree(), read.asset(), 0, null, 1)));
+    return doubt != null
+        ? new Balances.Refused(doubt)
+        : ledger.balances(
+            new BalanceQuery(read.account(), Tree.CASH, null, 0, null, 1).asItStands());
   }
 
   private static Period periodOf(Request request) {

@@ -65,6 +65,7 @@ public final class Overviews {
                     branches.size(),
                     AssetBand.ALL,
                     false))
+            .map(read::withConsistency)
             .toList();
     read.run(
         ledger -> pagesThatFit(ledger, queries),
