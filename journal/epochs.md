@@ -85,6 +85,17 @@ Their desks may be halfway through sending everything again. So they open with a
 - A child that has just accepted a loss goes back behind if its parent then gives up the books that confirmed it. "Just" was the quarantine, and is now an hour, so that clearing alarms changes nothing else. That can [set back a child that lacks nothing](bugs/parent-rebuild-sets-child-back.md).
 - Marking what was open is still [one entry](bugs/one-entry-walks-a-table.md). After a restore the outcomes follow at the pace of retries.
 
+## What a desk met
+
+A tester ran 336 instructions of 14 kinds across losses of up to five ledgers, each on accounts of its own. Every claim took its own legs. The faults were around the rule, and `LostDeskTest` has them:
+
+| Fault | Cause, and the mend |
+|---|---|
+| A fresh statement lacked a free delivery that was in suspense | To save summing, it asked only about cash. It now asks about the assets that it reads, and sums nothing more |
+| `lost` failed while any cash was in suspense | The same question ignored `as_it_stands` |
+| The file of lost work instructed, unheld, a sale that the backup had on hold | An outcome kept no hold. A `lost` one now does, in a spare bit. A changed priority is still not kept |
+| After a second loss, the file repeated the first one's rows | Those that were sent anew are left out, and the others are held. To leave all out would empty the file when one loss follows another before the desks have acted |
+
 ## Wrong guesses
 
 - The first tests of a ledger that is lost with its parents passed with no search at all. A root's posting names the child, so the legs came down by themselves. The tests now strip that name.

@@ -141,7 +141,7 @@ class LostDeskTest {
     follow("backups", "Restore a backup");
     terminal.type("./tidewater up");
     live.adoptProcesses();
-    follow("disaster", "Rebuild a ledger");
+    live.succeed("rebuild --ledger alder --accept-local-loss");
     live.succeed("resume --ledger alder --confirm-cards");
     live.renewProfile(ALDER);
   }
