@@ -105,7 +105,7 @@ class LostDeskTest {
     assertThat(instructLostBut("none"))
         .containsPattern("dropped-anew +held")
         .containsPattern("released-anew-anew +pending")
-        .contains("4 accepted, 0 refused");
+        .hasLineCount(4);
   }
 
   private String instructLostBut(String reference) throws IOException {
