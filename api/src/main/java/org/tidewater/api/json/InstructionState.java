@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * {@code issue} and {@code redemption} holds what was asked for.
  *
  * @param client whose reference it is
- * @param held true from a hold on, though an attempt that already holds a lock may still settle. Once
- *     it has its outcome, true only if it was on hold when it was lost
+ * @param held true from a hold on, though an attempt that already holds a lock may still settle.
+ *     Once it has its outcome, true only if it was on hold when it was lost
  * @param holdRevision while it is open: rises with each hold and release
  * @param priority as it is now; absent, as is {@code waiting}, once it has its outcome
  * @param priorityRevision while it is open: rises with each change of priority

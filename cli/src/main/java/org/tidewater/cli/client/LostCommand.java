@@ -97,7 +97,8 @@ public final class LostCommand extends LedgerCommand {
   }
 
   /** Suspense fails a fresh read. The replica has just proved that it is up to date, in whoami. */
-  private static List<InstructionState> lost(LedgerClient client, String whose, Loss loss) throws IOException {
+  private static List<InstructionState> lost(LedgerClient client, String whose, Loss loss)
+      throws IOException {
     List<InstructionState> lost = new ArrayList<>();
     Set<String> seen = new HashSet<>();
     FinishedCommand.read(

@@ -129,7 +129,10 @@ class LostDeskTest {
     String ticket = live.client(ALDER).instruct(receipt).join().ticket();
     live.client(BIRCH)
         .instruct(
-            InstructionRequest.deliver(reference, deadline).ticket(ticket).leg(asset, 1, ACCOUNT).build())
+            InstructionRequest.deliver(reference, deadline)
+                .ticket(ticket)
+                .leg(asset, 1, ACCOUNT)
+                .build())
         .join();
     LiveNetwork.await(
         reference + " settles",

@@ -37,7 +37,18 @@ public record Ending(
   public static Ending local(Reference reference, Order order, Status status, ByteWriter scratch) {
     byte[] stored = StoredOrder.encode(reference, order, scratch);
     return new Ending(
-        reference, stored, 1, null, false, 0, status, false, false, null, null, SettlementDate.NONE);
+        reference,
+        stored,
+        1,
+        null,
+        false,
+        0,
+        status,
+        false,
+        false,
+        null,
+        null,
+        SettlementDate.NONE);
   }
 
   @Nullable HashLock usedHash() {

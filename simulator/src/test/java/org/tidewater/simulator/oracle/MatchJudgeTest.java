@@ -72,7 +72,8 @@ class MatchJudgeTest {
             null,
             null,
             match,
-            SettlementDate.NONE, false);
+            SettlementDate.NONE,
+            false);
     return new View(new LedgerName(ledger), shown, status == Status.CANCELLED);
   }
 
@@ -129,7 +130,8 @@ class MatchJudgeTest {
             null,
             null,
             match,
-            SettlementDate.NONE, false);
+            SettlementDate.NONE,
+            false);
     View denied = new View(new LedgerName("alice"), shown, false);
     MatchJudge.judgeCancelled(denied, List.of(purchase("bob", PRICE, Status.EXPIRED)));
     assertBroken(
