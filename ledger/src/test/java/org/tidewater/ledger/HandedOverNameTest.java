@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
 
+import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,7 +17,10 @@ import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.PartyName;
@@ -133,6 +137,25 @@ class HandedOverNameTest extends NamedDesks {
     assertAll(Status.SETTLED, again, receipt);
     assertThat(net.balance("alpha", EURO)).isZero();
     assertNothingIsLeft();
+  }
+
+  @Test
+  void itsDeskIsNotToldToReleaseItUntilItCan() {
+    Handle payment = payment().send();
+    revoke();
+    assertThat(causesOf(payment)).containsOnly(Standing.Cause.NO_CARD);
+
+    Cards.rotate(net, "alpha");
+    Cards.add(net, "beta", Cards.newest(net, "alpha"));
+    assertThat(causesOf(payment)).containsOnly(Standing.Cause.HOLD);
+  }
+
+  /** In a look-up, and in a listing. */
+  private List<Standing.Cause> causesOf(Handle only) {
+    var stages = EnumSet.allOf(OpenInstructions.Stage.class);
+    var query = new OpenInstructions.Query(Subtree.WHOLE, stages, null, null, null, null, null, 9);
+    var listed = net.ledgers.get("beta").allOpenInstructions(query, 0).get().rows().getFirst();
+    return List.of(only.now().standing().cause(), listed.instruction().standing().cause());
   }
 
   @Test

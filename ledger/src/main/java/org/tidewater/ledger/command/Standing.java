@@ -88,6 +88,8 @@ public record Standing(
     /** A second person has rejected it, and it is open only until its counterparty cancels too. */
     REJECTED,
     /** It waits for approval, and has a hold of its client's that outlasts that. */
-    APPROVAL_AND_HOLD
+    APPROVAL_AND_HOLD,
+    /** It is held, and cannot be released while its counterparty has no card. */
+    NO_CARD
   }
 }

@@ -3,7 +3,9 @@ package org.tidewater.ledger.trade;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
@@ -230,6 +232,15 @@ public final class Naming implements Principals {
 
   boolean isRevoked(PartyRow row) {
     return row.isByName() && !counterparties.get(row.pair()).isLive();
+  }
+
+  /** The same as things are now, for any thread to ask later. */
+  Predicate<PartyRow> frozenIsRevoked() {
+    BitSet live = new BitSet();
+    for (int number = 1; number <= counterparties.count(); number++) {
+      live.set(number, counterparties.get(number).isLive());
+    }
+    return row -> row.isByName() && !live.get(row.pair());
   }
 
   /** An amendment may name another party, but must not follow a name to its next holder. */

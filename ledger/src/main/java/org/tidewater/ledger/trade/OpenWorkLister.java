@@ -77,6 +77,7 @@ public final class OpenWorkLister {
     Rows<PartyDetails> frozen = table.rows().freeze();
     NearMisses nearMisses = parties.naming().matching().allegements().frozenNearMisses();
     ToIntFunction<PartyRow> holdsOwed = parties.revocations().frozenHoldsOwed();
+    Predicate<PartyRow> isRevoked = parties.naming().frozenIsRevoked();
     FreeBalances balances = parties.book().frozenFreeBalances();
     Predicate<PartyRow> isCovered = row -> balances.covers(requireNonNull(row.order().gives()));
     return () -> {
@@ -85,7 +86,7 @@ public final class OpenWorkLister {
       for (int slot : frozen.slots().toArray()) {
         PartyRow row = new PartyRow(frozen, slot);
         PartyViews.Wait wait =
-            PartyViews.waitOf(row, nowMillis, isCovered).owing(holdsOwed.applyAsInt(row), row);
+            PartyViews.waitOf(row, nowMillis, isCovered).owing(holdsOwed.applyAsInt(row), row).ifRevoked(isRevoked, row);
         Stage stage = row.isFinished() ? null : count(row, wait, query, wallMillis, counts);
         if (stage != null) {
           listed.add(new Listed(urgency(stage, row), slot, wait));

@@ -37,6 +37,13 @@ final class PartyViews {
           ? new Wait(status, cause, 0, holds)
           : new Wait(Status.HELD, row.hold().heldBy(Subtree.WHOLE).cause(), 0, holds);
     }
+
+    /** A release would be refused, so its desk must not be asked for one. */
+    Wait ifRevoked(Predicate<PartyRow> isRevoked, PartyRow row) {
+      return cause == Standing.Cause.HOLD && isRevoked.test(row)
+          ? new Wait(status, Standing.Cause.NO_CARD, 0, holdsOwed)
+          : this;
+    }
   }
 
   private static final Wait LOCKED = new Wait(Status.LOCKED, Standing.Cause.NETWORK);
@@ -58,8 +65,13 @@ final class PartyViews {
   }
 
   Wait waitOf(PartyRow row) {
-    return waitOf(row, context.nowMillis(), payer -> payer.stake(parties.book()).isCovered())
-        .owing(parties.revocations().holdsOwedBy(row), row);
+    return afterRevocations(
+        waitOf(row, context.nowMillis(), payer -> payer.stake(parties.book()).isCovered()), row);
+  }
+
+  private Wait afterRevocations(Wait wait, PartyRow row) {
+    return wait.owing(parties.revocations().holdsOwedBy(row), row)
+        .ifRevoked(parties.naming()::isRevoked, row);
   }
 
   /**
@@ -122,7 +134,7 @@ final class PartyViews {
     // An abridged block's accounts are not visited.
     Wait wait =
         order.weight() < row.weight()
-            ? waitOf(row, context.nowMillis()).owing(parties.revocations().holdsOwedBy(row), row)
+            ? afterRevocations(waitOf(row, context.nowMillis()), row)
             : waitOf(row);
     return of(row, row.reference(), order, wait);
   }

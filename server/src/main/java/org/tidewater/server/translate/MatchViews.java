@@ -128,7 +128,9 @@ public final class MatchViews {
     } else if (instruction.cancelRequested()) {
       Standing standing = instruction.standing();
       return lacksConsent(instruction)
-              && (standing == null || standing.cause() != Standing.Cause.REJECTED)
+              && (standing == null
+                  || (standing.cause() != Standing.Cause.REJECTED
+                      && standing.cause() != Standing.Cause.NO_CARD))
           ? " You have asked to cancel, but it may settle until the counterparty does too."
           : "";
     }

@@ -104,6 +104,8 @@ final class WaitingViews {
       case UNCLAIMED ->
           "you to claim it, if it settled before this ledger lost work: a settlement in suspense fits it, and may be another's";
       case HOLD -> "you to release it from hold";
+      case NO_CARD ->
+          "a new card of the ledger that it was accepted for, and then for you to release it; until then you can cancel it alone";
       case SETTLEMENT_DATE ->
           standing.schedule() != null
                   && standing.schedule().dueDay() != MatchViews.settlesFrom(instruction).epochDay()
@@ -193,7 +195,7 @@ final class WaitingViews {
       case OWN_CASH -> Waiting.Cause.OWN_CASH;
       case APPROVAL, APPROVAL_AND_HOLD, REJECTED -> Waiting.Cause.APPROVAL;
       case REBUILD, UNCLAIMED -> Waiting.Cause.REBUILD;
-      case HOLD -> Waiting.Cause.HOLD;
+      case HOLD, NO_CARD -> Waiting.Cause.HOLD;
       case SETTLEMENT_DATE -> Waiting.Cause.SETTLEMENT_DATE;
       case OTHER_SIDE -> Waiting.Cause.OTHER_SIDE;
       case PAUSE, NETWORK -> Waiting.Cause.NETWORK;
