@@ -86,7 +86,9 @@ public final class OpenWorkLister {
       for (int slot : frozen.slots().toArray()) {
         PartyRow row = new PartyRow(frozen, slot);
         PartyViews.Wait wait =
-            PartyViews.waitOf(row, nowMillis, isCovered).owing(holdsOwed.applyAsInt(row), row).ifRevoked(isRevoked, row);
+            PartyViews.waitOf(row, nowMillis, isCovered)
+                .owing(holdsOwed.applyAsInt(row), row)
+                .ifRevoked(isRevoked, row);
         Stage stage = row.isFinished() ? null : count(row, wait, query, wallMillis, counts);
         if (stage != null) {
           listed.add(new Listed(urgency(stage, row), slot, wait));
