@@ -134,6 +134,7 @@ was first written down there, from a run on that code or on code shortly before 
 | **The checks** | |
 | [Carrying notes](mailbox.md) | How do two counterparties talk through hubs that must not learn who they are? |
 | [Cheaper names](cheaper-names.md) | What does a trade by name cost beyond a ticket? |
+| [A meter for the plain trade](meter.md) | How is a fix kept from making every trade dearer unseen? |
 | [The simulator](simulator.md) | Do its faults reach the dangerous states, and would its oracle notice? |
 | [Chaos runs](chaos.md) | How are real processes judged from what clients saw? |
 | [The outside check](outside-check.md) | What did faults on separate machines find, and what could the check not see? |

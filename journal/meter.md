@@ -1,0 +1,41 @@
+# A meter for the plain trade
+
+Fixes kept making the usual trade dearer, and nobody saw it until a release was timed. On the same trades at 24,000 a second, `daf203f` took 760 µs of CPU a trade and `6aef3980` took 910.
+Times on a shared machine drift by 15% within a minute, which is more than any one fix costs. So CI counts, and does not time. [Benchmarks](../docs/reference/benchmarks.md#the-budget-of-a-plain-trade) has the commands.
+
+## What is counted
+
+1,000 funded trades between two institutions, each under a custodian and a bank of its own, after 1,000 that warm up. They come at 20 a second. At a high rate every beat has an entry anyway, so an extra timer or hop would not show in the entries.
+The count goes on for two minutes after the last trade, so it includes the timers that a trade leaves behind. It therefore also includes what idle ledgers do in that time, and the costs of an entry are spread over few trades. **These are not a loaded node's bytes a trade.**
+
+| Way to count allocation | Verdict |
+|---|---|
+| In the test's own JVM | Not tried. The optimising compiler removes allocations once it gets to a method, which depends on the cores |
+| A JVM of its own with only the first compiler, one collector and a fixed heap | Chosen. It takes 7 s |
+
+Eight runs gave the same 60 counts to the byte: on one, two and four cores, and with the JVM told that it had 32. So the budgets have no slack. All were on one Temurin 25. Another JDK may allocate otherwise, and the budgets must then be recorded again on the unchanged code.
+
+## 0.5.0 and `3f4b1993`
+
+Both were driven by the same meter. A trade, at one replica; an arrow goes from 0.5.0 to the later build.
+
+| Pairing | Tier | Inputs | Entries | Allocated | Logged | Sent |
+|---|---|---|---|---|---|---|
+| name | institutions | 8.079 | 2.237 | 25,809 → 25,685 | 760.0 | 347.3 |
+| name | hubs | 11.158 | 7.267 | 12,358 → 12,242 | 965.3 | 688.4 |
+| name | cash-root | 4.072 | 3.993 | 6,991 → 6,927 | 359.6 | 273.9 |
+| name | depository | 4.497 | 3.602 | 6,597 → 6,539 | 376.0 | 262.9 |
+| ticket | institutions | 8.079 | 2.237 | 20,360 → 20,236 | 704.0 | 339.3 |
+| ticket | hubs | 11.158 | 7.267 | 12,338 → 12,222 | 957.3 | 680.4 |
+| ticket | cash-root | 4.066 | 3.991 | 6,985 → 6,922 | 359.5 | 273.9 |
+| ticket | depository | 4.491 | 3.600 | 6,543 → 6,486 | 367.8 | 262.8 |
+| no-id | institutions | 12.231 → 12.232 | 2.291 → 2.289 | 75,490 → 73,513 | 1,385.0 → 1,385.1 | 1,036.9 → 1,037.2 |
+| no-id | hubs | 23.505 → 23.540 | 6.573 → 6.580 | 15,669 → 15,578 | 2,279.9 → 2,280.2 | 2,033.1 → 2,033.4 |
+| no-id | cash-root | 4.136 → 4.143 | 3.273 → 3.272 | 6,518 → 6,452 | 333.8 | 272.1 → 272.2 |
+| no-id | depository | 12.758 → 12.799 | 3.382 → 3.380 | 9,554 → 9,522 | 1,060.8 → 1,061.1 | 920.1 → 920.2 |
+
+The fixes since 0.5.0 did not tax the plain trade. By name and by ticket, only allocation moved, and it fell. With no id, the other counts differ by 0.3% at most. We traced neither.
+
+## Verdicts on raised budgets
+
+None so far.
