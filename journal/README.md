@@ -28,6 +28,8 @@ was first written down there, from a run on that code or on code shortly before 
 | [Wide disasters](wide-disasters.md) | How do both ends of a link compare their balances, and what did losing any set of ledgers show? |
 | [Lost matches](lost-matches.md) | How does a rebuilt ledger know which instructions were matched? |
 | [Epochs](epochs.md) | What may a request from before a loss still do? |
+| [Guarding epochs](guarding-epochs.md) | How do we know that no old request acts? |
+| [The shape of `trade`](shape-of-trade.md) | How can a usual trade be one row and one path, and what goes in the next level? |
 | [Quarantine](quarantine.md) | How can desks send their lost requests again, with nothing done twice or to the wrong account? |
 | [The new epoch in a user's hands](next-step.md) | How is a new epoch taken up, so that no old script acts, and how does an operator know the next step? |
 | **The system** | |
@@ -141,9 +143,11 @@ was first written down there, from a run on that code or on code shortly before 
 | [Checks of work and heap](work-and-heap-checks.md) | How do we know that an input's work, and a full ledger's heap, are bounded? |
 | [Loosened checks of replicas](loosened-checks-of-replicas.md) | What do the checks of recovery, clocks and slow disks demand now? |
 | [Loosened checks](loosened-checks.md) | Which checks were changed after they failed, and what do they demand now? |
+| [Checks that were changed for 0.6.0](checks-changed-for-0.6.md) | Is each replacement as strict as the check that it replaced? |
 | [The rigs apart from the node](rigs-apart.md) | How are the test rigs kept out of the jar that holds money, and which checks stay twice? |
 | [Quick CI](quick-ci.md) | How do all the checks run in a quarter of an hour? |
 | [Bugs](bugs.md) | Which real bugs were found, and by what? Those since 0.2.0 have [a page each](bugs) |
+| [What 0.6.0 costs](cost-of-0.6.md) | Did its fixes slow the burst? |
 | [What the fixes of 0.3.0 cost](cost-of-the-fixes.md) | Did they slow a trade, and what do they refuse? |
 | [What the keeper and the index cost](cost-of-the-keeper-and-index.md) | Does the burst still run, and at what price? |
 | [Bursts and names](bursts-and-names.md) | The first figures for an auction, tight cash, trades by name, live upgrades and a rebuild |
