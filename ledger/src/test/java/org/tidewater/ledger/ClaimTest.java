@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
@@ -88,6 +89,22 @@ class ClaimTest extends LostSpanFixture {
       assertThat(claim(mistake)).isEqualTo(refused(Refusal.ALREADY_CLAIMED));
     }
     assertThat(statusOf(right)).isEqualTo(Status.SETTLED);
+    assertThat(holdings()).containsExactly(0L, 40L, 600L);
+  }
+
+  @Test
+  @ExpectedToFail(value = "first-claim-takes-legs", withExceptions = AssertionError.class)
+  void norDoesItIfItIsClaimedFirst() {
+    Ticket ticket = alphasTicket();
+    Command.Instruct mistake =
+        instruct("mistake", held(order(Side.RECEIVE, MAIN).withTicket(ticket)));
+    cancel(mistake);
+    Command.Instruct right = instruct("right", order(Side.RECEIVE, OTHER).withTicket(ticket));
+    lose("beta");
+
+    var _ = claim(mistake);
+    var _ = claim(right);
+
     assertThat(holdings()).containsExactly(0L, 40L, 600L);
   }
 

@@ -7,10 +7,13 @@ import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.ByName;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Side;
@@ -67,6 +70,20 @@ class DeniedMatchTest extends RebuildFixture {
 
     assertThat(List.of(cancelled.now().status(), other.now().status()))
         .doesNotContain(Status.CANCELLED);
+  }
+
+  @Test
+  @ExpectedToFail(value = "early-expiry-cancels-other-side", withExceptions = AssertionError.class)
+  void aMatchWhoseOtherSideHasExpiredEarlyExpiresToo() {
+    Handle sale = send("alpha", true);
+    Handle purchase = send("beta", false);
+    net.apply("alpha", new Command.Widen(5_000, 0));
+    net.pass(purchase.now().timeline().expiryMillis() - 10_000 - net.nowMillis);
+
+    net.withTwin("beta").forEach(copy -> copy.counterparties().rebuilt());
+    net.pass(30_000);
+
+    assertThat(List.of(sale.now().status(), purchase.now().status())).containsOnly(Status.EXPIRED);
   }
 
   private Handle send(String ledger, boolean isHeld) {

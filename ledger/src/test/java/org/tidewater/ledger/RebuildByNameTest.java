@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.TestNetwork.Hop;
 import org.tidewater.ledger.command.ByName;
@@ -358,6 +359,17 @@ class RebuildByNameTest extends RebuildFixture {
     assertThat(claim("beta", purchase)).isEqualTo(refused(Refusal.NOTHING_TO_CLAIM));
     net.apply("beta", new Clearing.Allocate(hashInSuspense("beta"), null, MAIN));
     assertItSettledOnce("beta");
+  }
+
+  @Test
+  @ExpectedToFail(value = "unmarked-purchase-is-not-found", withExceptions = AssertionError.class)
+  void itCannotBeInstructedAnewMeanwhile() {
+    Command.Instruct purchase = order("beta", "one", 40, 390, 0);
+    buyWithNoMark(purchase);
+    rebuild("beta");
+    goOn("beta");
+
+    assertThat(net.apply("beta", purchase)).isEqualTo(refused(Refusal.UNCLAIMED_SETTLEMENT));
   }
 
   /** Alpha confirms the match under the hash of a plain sale by ticket, and then behaves again. */

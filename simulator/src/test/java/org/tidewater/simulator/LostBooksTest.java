@@ -21,6 +21,12 @@ class LostBooksTest {
     new LostBooks(new Dice(seed)).run();
   }
 
+  /** Two desks' first claims each need one that the other desk sends later. */
+  @Test
+  void desksDoNotWaitForEachOthersClaims() {
+    assertThatCode(new LostBooks(new Dice(9_700_041))::run).doesNotThrowAnyException();
+  }
+
   /** The disaster of seed 7003562, in which an operator's refund crosses the cash root's word. */
   @Test
   void noLegsDifferAfterBothRootsAndMostLedgersAreLost() {

@@ -22,18 +22,22 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.operate.Recovery.Stage;
 import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.backup.BackupReader;
+import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.Deal;
+import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.fault.Fault;
 import org.tidewater.simulator.fault.KeeperFaults;
 import org.tidewater.simulator.layout.Layout;
@@ -251,6 +255,45 @@ class RestoredTogetherTest {
     sim.leader(custodian.value()).call(custodian, Replica::rebuild);
     sim.runFor(LONG_ENOUGH_MILLIS);
     assertThat(recovery(root.value()).mayBeRebuilt()).isEqualTo(true);
+  }
+
+  /** The other root's bookmark gives the disks away, unless it is older than they are. */
+  @Test
+  @ExpectedToFail(
+      value = "old-root-serves-beside-child-ahead",
+      withExceptions = AssertionFailedError.class)
+  void aRootOnOldDisksDoesNotEndUnsettledWhatItsChildHasBooked() {
+    sim = Simulation.start(Layout.of(TopologyBuilder.ofInstitutions("alice")).bookmarked(), 1);
+    LedgerName root = sim.ledger(TopologyBuilder.DEPOSITORY);
+    sim.fund(root.value(), SHARES, 10);
+    Deal delivery = sim.transfer(root.value(), "alice", SHARES, 10);
+    sim.runUntilSent("alice", Message.Claim.class);
+    Fault cut = sim.faults().cut(root, sim.ledger(TopologyBuilder.CENTRAL_BANK));
+    Map<SimulatedMachine, Drive.Moment> moments = new HashMap<>();
+    sim.cluster().group(root).forEach(one -> moments.put(one, one.drive().remember()));
+    sim.clients().stopFollowing();
+    sim.runUntil("alice books it", () -> statusOf(delivery.receiver()) == Status.SETTLED);
+
+    sim.oracle().transcript().stop();
+    Fault blow = sim.faults().ofKeepers().rollBack(root, one -> requireNonNull(moments.get(one)));
+    sim.oracle().forgetWhatNeverLeft(root);
+    List.of(blow, cut).forEach(Fault::heal);
+    sim.runUntil("it is found out", () -> sim.cluster().isWhole() && isFoundOut(root));
+    sim.runFor(2 * LONG_ENOUGH_MILLIS);
+
+    assertThat(statusOf(delivery.deliverer()) == Status.EXPIRED).isEqualTo(false);
+  }
+
+  private boolean isFoundOut(LedgerName root) {
+    return !recovery(root.value()).isServing() || recovery(root.value()).mayBeRebuilt();
+  }
+
+  private Status statusOf(SimulatedParty party) {
+    return requireNonNull(
+            sim.cluster()
+                .books(party.ledger())
+                .lookUpBriefly(ClientHistory.client(party.ledger()), party.reference()))
+        .status();
   }
 
   private static Layout withFund() {

@@ -15,7 +15,8 @@ import picocli.CommandLine.Command;
     footer = {
       "",
       "Give it the FILE or the terms that 'instruct' was given, unchanged. For a transfer, see also 'transfer --claim'.",
-      "Claim first what you were told had settled, and then what had no outcome. Never claim what had ended unsettled."
+      "Claim first what you were told had settled, and then what had no outcome. Never claim what had ended unsettled.",
+      "If some of the first still wait for a neighbour, go on with all that shares no ticket or common id with them."
     })
 public final class ClaimCommand extends InstructCommand {
   @Override

@@ -145,7 +145,7 @@ final class MatchJudge {
     }
   }
 
-  /** A clock that is ahead ends its side early, and denies the match if the channel restarts. */
+  /** See journal/bugs/early-expiry-cancels-other-side.md. */
   private static boolean wasDeniedAfterAnExpiry(View view, Collection<View> all) {
     return !view.instruction().cancelRequested()
         && requireNonNull(view.instruction().match()).counterpartyCancels()

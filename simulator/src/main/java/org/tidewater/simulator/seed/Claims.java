@@ -5,8 +5,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
@@ -27,6 +29,9 @@ import org.tidewater.simulator.world.Violation.Promise;
 final class Claims {
   /** Of the outcomes that the lost books had, the share that their desks had yet to hear. */
   private static final int UNHEARD_PERCENT = 30;
+
+  /** How long a desk waits for its first claims, which may need a counterparty's later ones. */
+  private static final int PATIENCE_MILLIS = 10_000;
 
   private final Simulation simulation;
   private final PaperTrail trail;
@@ -88,25 +93,48 @@ final class Claims {
         trail.tell(paper, outcome);
       }
     }
-    List<Paper> settled = own.stream().filter(one -> trail.told(one) == Status.SETTLED).toList();
-    List<Paper> open = own.stream().filter(one -> trail.told(one) == null).toList();
-    claim(settled, () -> claim(open, () -> {}));
+    claimInOrder(
+        new ArrayList<>(own.stream().filter(one -> trail.told(one) == Status.SETTLED).toList()),
+        new ArrayList<>(own.stream().filter(one -> trail.told(one) == null).toList()));
   }
 
-  private void claim(List<Paper> papers, Runnable then) {
-    int[] left = {papers.size()};
-    if (papers.isEmpty()) {
-      then.run();
+  private void claimInOrder(List<Paper> settled, List<Paper> open) {
+    Runnable goOn =
+        () -> {
+          List<Paper> free =
+              open.stream()
+                  .filter(one -> settled.stream().noneMatch(first -> areRivals(first, one)))
+                  .toList();
+          open.removeAll(free);
+          free.forEach(paper -> claim(paper, () -> {}));
+        };
+    if (settled.isEmpty()) {
+      goOn.run();
     }
-    for (Paper paper : papers) {
+    for (Paper paper : List.copyOf(settled)) {
       claim(
           paper,
           () -> {
-            if (--left[0] == 0) {
-              then.run();
+            settled.remove(paper);
+            if (settled.isEmpty()) {
+              goOn.run();
             }
           });
     }
+    simulation.after(PATIENCE_MILLIS, goOn);
+  }
+
+  private static boolean areRivals(Paper one, Paper other) {
+    return keyOf(one).isPresent() && keyOf(one).equals(keyOf(other));
+  }
+
+  /** Its ticket or its common id, by which two instructions can fit one settlement. */
+  private static Optional<Object> keyOf(Paper paper) {
+    if (!(paper.request().order() instanceof Order.Settle order)) {
+      return Optional.empty();
+    }
+    ByName byName = order.byName();
+    return Optional.ofNullable(byName == null ? order.ticket() : byName.commonId());
   }
 
   private void claim(Paper paper, Runnable then) {

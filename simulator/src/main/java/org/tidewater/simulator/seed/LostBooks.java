@@ -67,6 +67,9 @@ public final class LostBooks {
   /** What each victim of the latest blow has left. */
   private final Map<LedgerName, Remains> struck = new HashMap<>();
 
+  /** The roots whose old disks lack no answer to a desk, and how many they have. */
+  private final Map<LedgerName, Integer> rootsThatToldNothing = new HashMap<>();
+
   private boolean isOver;
 
   public LostBooks(Dice dice) {
@@ -161,8 +164,11 @@ public final class LostBooks {
 
   private boolean hasANewEpoch(LedgerName ledger) {
     Remains remains = struck.get(ledger);
-    if (remains != Remains.BACKUP && wasMendedByLostBooks(ledger)) {
-      // It may have come back whole, and served until its parent was rebuilt.
+    // One may have come back whole, and served until its parent was rebuilt. For the other, see
+    // journal/bugs/old-root-serves-beside-child-ahead.md.
+    if ((remains != Remains.BACKUP && wasMendedByLostBooks(ledger))
+        || (rootsThatToldNothing.containsKey(ledger)
+            && oldRequests.hasJudgedSinceTheBlow(ledger))) {
       oldRequests.forgetTheBlowAt(ledger);
       claims.forgetTheBlowAt(ledger);
     }
@@ -262,6 +268,7 @@ public final class LostBooks {
   private void strike(Set<LedgerName> victims) {
     Map<LedgerName, Supplier<Fault>> blows = new LinkedHashMap<>();
     struck.clear();
+    rootsThatToldNothing.clear();
     for (LedgerName victim : victims) {
       simulation.runFor(dice.nextInt(BUSY_MILLIS / 2 / victims.size()));
       blows.put(victim, prepare(victim, drawRemains(victim, victims)));
@@ -275,6 +282,9 @@ public final class LostBooks {
     }
     judge.beforeLossOf(victims, trail.papers());
     claims.beforeLossOf(victims);
+    rootsThatToldNothing
+        .entrySet()
+        .removeIf(root -> trail.answersFrom(root.getKey()) != root.getValue());
     blows.forEach((victim, blow) -> {
       oldRequests.struck(victim);
       simulation.after(dice.anyScale(1, 3_000), blow.get()::heal);
@@ -325,6 +335,9 @@ public final class LostBooks {
       case OLD_DISKS -> {
         Map<SimulatedMachine, Drive.Moment> moments = new HashMap<>();
         cluster.group(ledger).forEach(machine -> moments.put(machine, machine.drive().remember()));
+        if (cluster.layout().config(ledger).role().isRoot()) {
+          rootsThatToldNothing.put(ledger, trail.answersFrom(ledger));
+        }
         yield () -> faults.rollBack(ledger, machine -> requireNonNull(moments.get(machine)));
       }
       case LATE_KEEPER -> {

@@ -63,6 +63,12 @@ final class OldRequests {
     judgedSinceTheBlow.put(new Epoch(ledger, trail.epochOf(ledger)), new ArrayList<>());
   }
 
+  boolean hasJudgedSinceTheBlow(LedgerName ledger) {
+    return !judgedSinceTheBlow
+        .getOrDefault(new Epoch(ledger, trail.epochOf(ledger)), List.of())
+        .isEmpty();
+  }
+
   void forgetTheBlowAt(LedgerName ledger) {
     judgedSinceTheBlow.remove(new Epoch(ledger, trail.epochOf(ledger)));
   }

@@ -41,6 +41,8 @@ final class PaperTrail {
   /** A refusal counts as a cancel, and a claim that found nothing as lost. */
   private final Map<Reference, Status> told = new HashMap<>();
 
+  private final Map<LedgerName, Integer> answers = new HashMap<>();
+
   private int pending;
 
   PaperTrail(Simulation simulation, Dice dice) {
@@ -70,6 +72,11 @@ final class PaperTrail {
 
   void takeNewProfile(LedgerName ledger, long epoch) {
     profiles.put(ledger, epoch);
+  }
+
+  /** How many of its desk's requests this ledger has answered so far. Copies do not count. */
+  int answersFrom(LedgerName ledger) {
+    return answers.getOrDefault(ledger, 0);
   }
 
   boolean isAnswered() {
@@ -124,7 +131,7 @@ final class PaperTrail {
   void write(LedgerName ledger, Command.Request request, Consumer<Result> done) {
     Letter letter = new Letter(ledger, epochOf(ledger), request);
     letters.add(letter);
-    call(letter, done);
+    call(letter, done.andThen(_ -> answers.merge(ledger, 1, Integer::sum)));
   }
 
   /** An operator's command, which first asks its ledger for the epoch. */
