@@ -36,6 +36,11 @@ Both were driven by the same meter. A trade, at one replica; an arrow goes from 
 
 The fixes since 0.5.0 did not tax the plain trade. By name and by ticket, only allocation moved, and it fell. With no id, the other counts differ by 0.3% at most. We traced neither.
 
+## What it has caught
+
+- **A planted tax.** One needless `List.of(command)` for each command in `Applier` put all four tiers over their budgets for allocation by name, by 58 to 132 bytes a trade.
+- **A real one, within minutes.** `27354037` made a method reference for every view of an instruction, which is 32 bytes a trade at the institutions. It is now made only for a held instruction, and the budget stayed.
+
 ## Verdicts on raised budgets
 
 None so far.

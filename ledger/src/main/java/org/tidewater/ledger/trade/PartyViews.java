@@ -70,8 +70,11 @@ final class PartyViews {
   }
 
   private Wait afterRevocations(Wait wait, PartyRow row) {
-    return wait.owing(parties.revocations().holdsOwedBy(row), row)
-        .ifRevoked(parties.naming()::isRevoked, row);
+    Wait owing = wait.owing(parties.revocations().holdsOwedBy(row), row);
+    // The method reference is an allocation, which the plain trade must not pay for.
+    return owing.cause() == Standing.Cause.HOLD
+        ? owing.ifRevoked(parties.naming()::isRevoked, row)
+        : owing;
   }
 
   /**
