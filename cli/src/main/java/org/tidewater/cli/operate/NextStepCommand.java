@@ -69,7 +69,7 @@ public final class NextStepCommand extends LedgerCommand {
         return List.of(blocking);
       }
       Condition fresh = client.operator().freshCondition().join();
-      return new AfterLoss(lines, fresh)
+      return new AfterLoss(lines, fresh, client.approvals().rule().join().rule().on())
           .steps(
               group,
               client.credentials().list().join().credentials(),

@@ -17,8 +17,10 @@ import org.tidewater.cli.runbook.Step.Kind;
 public final class AfterLoss {
   private final CommandLines lines;
   private final Condition now;
+  private final boolean hasFourEyes;
 
-  public AfterLoss(CommandLines lines, Condition now) {
+  public AfterLoss(CommandLines lines, Condition now, boolean hasFourEyes) {
+    this.hasFourEyes = hasFourEyes;
     this.lines = lines;
     this.now = now;
   }
@@ -33,7 +35,7 @@ public final class AfterLoss {
     Loss loss = now.loss();
     boolean isRecent = now.alarms().containsKey("restored") || now.alarms().containsKey("rebuilt");
     if (loss != null && now.draining() && (isRecent || isClosedByLoss())) {
-      steps.add(drained(loss));
+      steps.add(drained(loss, isRecent));
     }
     List<IssuedCredential> revoked =
         credentials.stream().filter(one -> one.revokedByLoss() != null).toList();
@@ -63,7 +65,7 @@ public final class AfterLoss {
     return now.cardsHeld() != null || now.keepsAllPostings() != null;
   }
 
-  private Step drained(Loss loss) {
+  private Step drained(Loss loss, boolean isRecent) {
     Step step =
         new Step(
                 Kind.DRAINED,
@@ -71,26 +73,39 @@ public final class AfterLoss {
                     .formatted(now.ledger(), loss.from(), loss.until()))
             .say(
                 "Enter again each suspension, revoked or retired card, rule of four eyes or of totals, and raised limit of that span.");
+    if (!isRecent && now.cardsHeld() == null) {
+      step.say("If you have resumed it since, this drain is your own. End it only when you wish.");
+    }
+    if (!hasFourEyes) {
+      step.say("A rule of four eyes needs a second operator, so issue that one's token first.");
+    }
     if (now.cardsHeld() != null) {
       step.say("Check its cards and their aliases against your records:")
           .run(lines.at("counterparty list"));
     }
-    return step.say("Then resume it. If you had raised postings_days, give that number:")
+    return step.say("Then resume it. " + keepingTime())
         .run(
             lines.at(
-                "resume",
-                "--postings-days "
-                    + now.limits().get("postings_days")
-                    + (now.cardsHeld() == null ? "" : " --confirm-cards")));
+                "resume", "--postings-days N" + (now.cardsHeld() == null ? "" : " --confirm-cards")));
+  }
+
+  /** The books may have lost a longer one, so the number is never filled in. */
+  private String keepingTime() {
+    return "N is how many days to keep postings: %d, unless you had raised that in the lost span:"
+        .formatted(now.limits().get("postings_days"));
   }
 
   private Step tokens(Loss loss, List<IssuedCredential> revoked) {
     Step step =
         new Step(
                 Kind.TOKENS,
-                "give out new profiles, since the loss has revoked every issued token.")
-            .say(
-                "Leave out any that you had revoked yourself, and add any that you issued in the lost span:");
+                "give out new profiles, since the loss has revoked every issued token.");
+    if (hasFourEyes) {
+      step.say(
+          "A second operator must approve each. If none has a token left, see 'Under four eyes' in docs/operate/backups.md.");
+    }
+    step.say(
+        "Leave out any that you had revoked yourself, and add any that you issued in the lost span:");
     for (IssuedCredential old : revoked) {
       step.run(
           lines.at(
@@ -181,8 +196,8 @@ public final class AfterLoss {
                 + (now.draining() ? " is draining, as you ordered" : " is serving")
                 + ", and nothing is left to do.");
     if (now.keepsAllPostings() != null) {
-      step.say("It drops no posting until you state how long to keep them:")
-          .run(lines.at("resume", "--postings-days " + now.limits().get("postings_days")));
+      step.say("It drops no posting until you state a keeping time. " + keepingTime())
+          .run(lines.at("limits", "--raise postings_days=N"));
     }
     return now.alarms().isEmpty()
         ? step

@@ -207,7 +207,9 @@ public final class Outage {
   }
 
   private static boolean needsFunds(Condition now) {
-    return now.funds() != null && now.funds().counted() == null;
+    Cover cover = now.keeper();
+    boolean isTooLow = cover != null && "funds_uncounted".equals(cover.obstacle());
+    return now.funds() != null && (now.funds().counted() == null || isTooLow);
   }
 
   /** The books cannot be trusted with this number, so it is never filled in. */

@@ -290,6 +290,7 @@ class RebuildRunbookTest {
     return terminal.type(
         next.commands().stream()
             .map(command -> "./" + command.replace("--funds N", "--funds 0"))
+            .map(command -> command.replace("--postings-days N", "--postings-days 400"))
             .collect(Collectors.joining("\n")));
   }
 

@@ -77,6 +77,17 @@ class OutageTest {
   }
 
   @Test
+  void aNumberOfFundsThatIsTooLowIsAskedForAgain() {
+    Condition now = condition("unconfirmed", "unconfirmed", "covered", "funds_uncounted");
+    String counted = Json.MAPPER.writeValueAsString(now).replace("\"known\":1", "\"known\":1,\"counted\":0");
+
+    Step step = new Outage(HERE, true).atLeader(Json.MAPPER.readValue(counted, Condition.class), 2);
+
+    assertThat(commands(requireNonNull(step)))
+        .containsExactly("tidewater rebuild --ledger alder --accept-local-loss --funds N");
+  }
+
+  @Test
   void aLedgerThatServesHasNoOutage() {
     assertThat(
             new Outage(HERE, true).atLeader(condition("serving", "rebuilt", "covered", "none"), 0))

@@ -47,7 +47,8 @@ final class Wipe implements Scenario {
   private static final long CATCHING_UP_MILLIS = 15_000;
 
   private static final int STEPS_ARE_LEFT = 1;
-  private static final Pattern RESUME = Pattern.compile("tidewater resume .* (--postings-days .*)");
+  private static final Pattern RESUME = Pattern.compile("tidewater resume .* --postings-days N(.*)");
+  private static final int POSTINGS_DAYS = 3653;
 
   private final LedgerName ledger;
   private final boolean withKeeper;
@@ -172,7 +173,8 @@ final class Wipe implements Scenario {
     if (!said.startsWith("Next: " + ledger + " is drained") || !command.find()) {
       throw new IOException(ledger + " did not come back drained from its loss");
     }
-    tidewater(network, out, ("resume " + command.group(1)).split(" ", -1));
+    String resume = "resume --postings-days " + POSTINGS_DAYS + command.group(1);
+    tidewater(network, out, resume.split(" ", -1));
   }
 
   private long funds() {
