@@ -86,7 +86,8 @@ public final class AfterLoss {
     return step.say("Then resume it. " + keepingTime())
         .run(
             lines.at(
-                "resume", "--postings-days N" + (now.cardsHeld() == null ? "" : " --confirm-cards")));
+                "resume",
+                "--postings-days N" + (now.cardsHeld() == null ? "" : " --confirm-cards")));
   }
 
   /** The books may have lost a longer one, so the number is never filled in. */
@@ -98,8 +99,7 @@ public final class AfterLoss {
   private Step tokens(Loss loss, List<IssuedCredential> revoked) {
     Step step =
         new Step(
-                Kind.TOKENS,
-                "give out new profiles, since the loss has revoked every issued token.");
+            Kind.TOKENS, "give out new profiles, since the loss has revoked every issued token.");
     if (hasFourEyes) {
       step.say(
           "A second operator must approve each. If none has a token left, see 'Under four eyes' in docs/operate/backups.md.");

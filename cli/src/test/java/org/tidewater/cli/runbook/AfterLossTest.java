@@ -10,6 +10,7 @@ import org.tidewater.api.json.Condition;
 import org.tidewater.api.json.CredentialRole;
 import org.tidewater.api.json.IssuedCredential;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.json.LedgerStatus;
 import org.tidewater.api.json.Suspense;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.local.GroupStatus;
@@ -52,9 +53,16 @@ class AfterLossTest {
             Condition.class);
     Suspense empty =
         Json.MAPPER.readValue("{\"leg_count\": 0, \"held\": [], \"unheard\": []}", Suspense.class);
+    LedgerStatus leader =
+        Json.MAPPER.readValue(
+            """
+            {"replica": 0, "role": "leader", "term": 1, "applied_index": 1, "backlog": 0,
+             "last_event": 0, "frozen": false}
+            """,
+            LedgerStatus.class);
     CommandLines lines = new CommandLines("alder", Path.of(NetworkFolder.DEFAULT), null);
     return new AfterLoss(lines, now, hasFourEyes)
-        .steps(new GroupStatus(0, List.of()), List.of(DESK), empty, 7).stream()
+        .steps(new GroupStatus(1, List.of(leader)), List.of(DESK), empty, 7).stream()
             .map(Step::document)
             .filter(step -> step.step() == kind)
             .findFirst()

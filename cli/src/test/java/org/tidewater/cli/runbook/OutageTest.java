@@ -79,7 +79,8 @@ class OutageTest {
   @Test
   void aNumberOfFundsThatIsTooLowIsAskedForAgain() {
     Condition now = condition("unconfirmed", "unconfirmed", "covered", "funds_uncounted");
-    String counted = Json.MAPPER.writeValueAsString(now).replace("\"known\":1", "\"known\":1,\"counted\":0");
+    String counted =
+        Json.MAPPER.writeValueAsString(now).replace("\"known\":1", "\"known\":1,\"counted\":0");
 
     Step step = new Outage(HERE, true).atLeader(Json.MAPPER.readValue(counted, Condition.class), 2);
 

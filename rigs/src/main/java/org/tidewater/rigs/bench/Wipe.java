@@ -47,7 +47,8 @@ final class Wipe implements Scenario {
   private static final long CATCHING_UP_MILLIS = 15_000;
 
   private static final int STEPS_ARE_LEFT = 1;
-  private static final Pattern RESUME = Pattern.compile("tidewater resume .* --postings-days N(.*)");
+  private static final Pattern RESUME =
+      Pattern.compile("tidewater resume .* --postings-days N(.*)");
   private static final int POSTINGS_DAYS = 3653;
 
   private final LedgerName ledger;
