@@ -2,7 +2,7 @@
 
 [Epochs](epochs.md) and the new rules for cards and for reopening changed many older checks. A check may be replaced only by one as strict, or deleted only if its rule is gone.
 
-These verdicts are a model's reading of the diff from `6aef3980` to `9dbf9500`. That model wrote none of the changes. It ran only what is [listed below](#what-was-run). "Scripts" are tests on real processes that are kept outside this repository.
+These verdicts are a model's reading of the diff from `6aef3980` to `efbfb646`. That model wrote none of the changes. It ran only what is [listed below](#what-was-run). "Scripts" are tests on real processes that are kept outside this repository.
 
 ## Weaker
 
@@ -10,18 +10,18 @@ These verdicts are a model's reading of the diff from `6aef3980` to `9dbf9500`. 
 
 | Check | What it now lets through | Remedy |
 |---|---|---|
-| Scripts `cancelled-purchase-takes-legs` and `cancelled-sale-takes-guess`, `QuarantineTest`'s rivals, and the simulator's replaced instructions | The cancelled instruction used to come first, and did not settle. Now it is claimed last, or never. If a desk claims its whole file in order, the cancelled one settles, in its own account, and the true one is refused. `epoch.pml` shows it without `SETTLED_FIRST` | Bind the claim to the account or the reference that settled. Until then it needs a row in the known issues, and an expected failure in the old order |
-| The look-alike cases of `QuarantineTest`, `RebuildByNameTest` and `RebuildSweepsTest` | A guess or an unmarked trade that had settled was held if it came again with a later deadline. Now it is a new trade. An unmarked purchase is also told that it has nothing to claim, so its desk has cause to instruct it anew | Say in that answer that suspense has legs of the same size. Until then, a row and an expected failure |
+| Script `cancelled-purchase-takes-legs`, `QuarantineTest`'s rivals, and the simulator's replaced instructions | The cancelled purchase used to come first, and did not settle. Now it is claimed last, or never. If a desk claims its whole file in order, the cancelled one settles, in its own account, and the true one is refused. That was seen on real processes | Let the operator choose, or bind the legs to the purchase that settled. It is now [an open bug](bugs/first-claim-takes-legs.md), with an expected failure |
+| The look-alike cases of `QuarantineTest`, `RebuildByNameTest` and `RebuildSweepsTest` | A guess or an unmarked trade that had settled was held if it came again with a later deadline. Now it is a new trade. An unmarked purchase is also told that it has nothing to claim, so its desk has cause to instruct it anew | Say in that answer that suspense has legs of the same size. The unmarked purchase is now [an open bug](bugs/unmarked-purchase-is-not-found.md), with an expected failure. The later deadline has neither |
 
 ### The check sees less
 
 | Check | What it now lets through | Remedy |
 |---|---|---|
-| `Trading`, the background load of the live tests | It retries `books_lost` in every test. A false one that passes, as after a failover, was a failure and is now unseen | Retry only after the test has declared a loss |
+| Script `cancelled-sale-takes-guess` | The cancelled sale is now claimed last, so a fault in the other order would pass. There is none today: claimed first, it got `not_found` | Claim it first |
 | `RunbooksTest`, two restores | Waiting trades had 60 s, and have the test's whole 300 s. The old limit also timed a dozen JVMs' starts, which nothing promises. But a ledger that takes minutes to go on after its restore now passes | Keep 300 s, and demand that waiting trades settle within 15 s of the ledger's reopening |
-| `.ci/check-switch` | It asks the new build whether the cards are 0.4.0's. If so, it stops trading by name, and ignores ids and hold revisions. A bug that took 0.5.0's cards for old would choose that path itself | Decide by the old release's version, and demand that the build agrees |
 | `Trust.explains` and `NightShift.EXPECTED` | `unproved_start` is excused in every seed. Seeds had just caught a false one, and the commit that mended it added the excuse | Excuse it only at a ledger whose replicas have all restarted |
-| `MatchJudge.judgeCancelled` | A side may end cancelled unasked if the other has expired. The reason is a clock far ahead, but no such fault is required. Nothing moves | Require that the seed has skewed a clock |
+| `MatchJudge.judgeCancelled` | In any seed, a side may end cancelled unasked if the other has expired. Nothing moves. It excuses [an open bug](bugs/early-expiry-cancels-other-side.md) | Require that the two sides' expiries differ, and remove it with the bug |
+| `LostBooks`: a root on old disks | Such a root may answer old requests before its rebuild, if its disks lack no answer. Its own instructions may then settle though they had never locked. This was added after seed 9700037 failed, for [an open bug](bugs/old-root-serves-beside-child-ahead.md) that gives a wrong answer. A false outcome still fails a seed | Mend the bug, and remove the excuse. Until then, passing seeds say nothing of this case |
 | `LostBooks`: bookmarks | Half its seeds had none, so old disks served until a link gave them away. Now all have them. An excuse went too, but that way into a rebuild is drawn far less | Draw it again, and excuse only the answers given before the loss was noticed |
 | `LostBooks`: a second loss | A ledger that was once restored always comes back from a backup the second time, never from old disks or a late keeper | Draw those too |
 | `LostBooks`: both roots | After they were lost together, neither goes back to the same backup. The draw is new, and it avoids [an open bug](bugs/second-loss-suspends-the-receiver.md) | Remove the exception with the bug |
@@ -47,8 +47,12 @@ These verdicts are a model's reading of the diff from `6aef3980` to `9dbf9500`. 
 | `MatchJudge.judgeExpired` and its count of skipped pairs, `Disasters`, `DeafLeader`, `ClientTraffic` | Stricter | New demands and new draws. The old draws stay, in half of the cases |
 | `Campaign` | As strict | It limits events and processor time, in place of real time |
 | `planted/check` | Stricter | A bug counts only if it breaks the promise that its patch names. Its seeds are aimed, so it no longer shows that plain seeds would find it |
-| The schedule of `.ci/run` | As strict | The last share of `cli` takes all that the others leave, and a part that runs no test fails. A search of the model is cached by its text and its tools |
+| The schedule of `.ci/run` | As strict | Every test class ran. The last share of `cli` takes all that the others leave, and a part that runs no test fails. A search of the model is cached by its text and its tools |
 | `.ci/check-switch` from 0.5.0, and its lost sales | Stricter | A new release to start from. The sales must be refused, and then claimed. The order of allegements is no longer compared |
+| `.ci/check-switch`'s path for cards of 0.4.0 | As strict, once mended | It asked the new build whether to be lenient. Since `8e04a959` the old release's version decides, and the build must agree |
+| `Trading`, the load of the live tests | As strict, once mended | It retried `books_lost` in every test. Since `8e04a959` it fails if the books name no loss. It tells that by the message's words |
+| The order of the simulator's claims | As strict | The desks were changed after seed 9700041 failed, but so was the runbook that they follow. No limit or oracle changed |
+| `UnprovedReadsTest` | Stricter | It calls each endpoint by its own method, and covers one more |
 | `matching.pml` | As strict | A denial is excused from one line, and judged by a new one |
 | `RebuildRunbookTest`, `ConsoleSuspenseTest`, `DisasterTest`, `ForgottenFundTest`, `KeepingTimeTest`, `CardsTest` | Stricter | The old assertions stay. The first has 480 s for 300, and many more steps |
 | `ConsoleControlsTest` | As strict | Attempts last ten minutes, so that a click cannot miss one. It tests the page, and asserts the same |
@@ -75,4 +79,10 @@ The page lacks two new limits: what was open in the backup ends as `lost`, and a
 
 ## What was run
 
-Nothing: these verdicts come from reading alone.
+| What | Result |
+|---|---|
+| Both `cancelled-` scripts with the cancelled one claimed first, once each, on a package of `3f4b1993` | The purchase's shares went to the wrong account. The sale held |
+| The new `released-payment-locks-for-revoked-firm`, once, on 0.5.0 | It fails there, with 14 attempts, so it still shows the old bug |
+| The test classes of `3f4b1993` against the logs of one whole `.ci/run` | All 422 ran. The three `WriteSamples` are tools, and did not |
+
+Every other verdict is from reading alone. No other replaced script was seen to fail on its old bug. The changes to the outside check's main stage were only read, and their author had not run them.
