@@ -11,7 +11,9 @@ enum Arrivals {
   /** Spikes, on a rate that climbs for two thirds of the run and then holds for the close. */
   RAMP,
   /** Ten steps of equal length and height, so that the last is at 20/11 of the average. */
-  STAIRS;
+  STAIRS,
+  /** The first sixth of the run has a hundredth of the rate that follows it. */
+  LEAP;
 
   /** Sorted times for this many arrivals. */
   long[] arrivals(int count, int seconds, RandomGenerator random) {
@@ -28,6 +30,7 @@ enum Arrivals {
       case STEADY -> 1;
       case SPIKES -> spike;
       case STAIRS -> 1 + 10 * second / seconds;
+      case LEAP -> second < seconds / 6 ? 0.01 : 1;
       case RAMP -> spike * Math.min(1, 0.1 + 1.35 * second / seconds);
     };
   }

@@ -27,6 +27,8 @@ final class Market {
     NONE,
     /** One instrument, and one dealer's account, are each in half of all trades. */
     HOT_SPOTS,
+    /** The busiest institution is in a third of all trades, through all of its accounts. */
+    DOMINANT,
     /** Only institutions that are six deep in both trees trade, and never internally. */
     DEEPEST,
     /** The same pairs of accounts trade the same instruments again, so the books stop growing. */
@@ -92,7 +94,11 @@ final class Market {
 
   void addTraffic(Load load, Arrivals pace, Focus focus) {
     List<Firm> traders =
-        focus == Focus.DEEPEST ? firms.stream().filter(this::isDeepest).toList() : firms;
+        switch (focus) {
+          case DEEPEST -> firms.stream().filter(this::isDeepest).toList();
+          case DOMINANT -> firms.stream().skip(1).toList();
+          case NONE, HOT_SPOTS, REGULARS -> firms;
+        };
     requireTwo(traders);
     WeightedChoice choice = activity(traders.size());
     List<Pair> regulars = new ArrayList<>();
@@ -106,6 +112,13 @@ final class Market {
       if (focus == Focus.DEEPEST || random.nextDouble() >= INTERNAL) {
         while (buyer.ledger().equals(seller.ledger())) {
           buyer = traders.get(choice.draw(random));
+        }
+      }
+      if (focus == Focus.DOMINANT && random.nextInt(3) == 0) {
+        if (random.nextBoolean()) {
+          seller = firms.getFirst();
+        } else {
+          buyer = firms.getFirst();
         }
       }
       Pair pair = pair(seller, buyer, focus == Focus.HOT_SPOTS);

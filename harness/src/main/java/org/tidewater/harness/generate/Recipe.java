@@ -24,6 +24,8 @@ public enum Recipe {
   FULL_SPIKES(5_000, 60, "full, with one second in ten at twice the rate"),
   FULL_RAMP(5_000, 60, "full-spikes, climbing to a closing burst"),
   FULL_HOT(5_000, 60, "full-spikes, with one instrument and one dealer each in half the trades"),
+  FULL_DOMINANT(5_000, 60, "full, with one institution in a third of the trades"),
+  FULL_LEAP(5_000, 60, "full-dominant, almost idle for a sixth of the run and then at full rate"),
   FULL_DEEP(5_000, 60, "full-spikes, six deep on all four branches of every trade"),
   FULL_REGULARS(5_000, 60, "full, where the same accounts trade again, so the books stop growing"),
   FULL_STAIRS(5_000, 100, "full-regulars, climbing in ten equal steps to find a ceiling"),
@@ -101,6 +103,8 @@ public enum Recipe {
       case FULL_SPIKES -> full(on, random).trade(load, Arrivals.SPIKES, Focus.NONE);
       case FULL_RAMP -> full(on, random).trade(load, Arrivals.RAMP, Focus.NONE);
       case FULL_HOT -> full(on, random).trade(load, Arrivals.SPIKES, Focus.HOT_SPOTS);
+      case FULL_DOMINANT -> full(on, random).trade(load, Arrivals.STEADY, Focus.DOMINANT);
+      case FULL_LEAP -> full(on, random).trade(load, Arrivals.LEAP, Focus.DOMINANT);
       case FULL_DEEP -> full(on, random).trade(load, Arrivals.SPIKES, Focus.DEEPEST);
       case FULL_REGULARS -> full(on, random).trade(load, Arrivals.STEADY, Focus.REGULARS);
       case FULL_STAIRS -> full(on, random).trade(load, Arrivals.STAIRS, Focus.REGULARS);

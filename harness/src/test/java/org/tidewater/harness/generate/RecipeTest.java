@@ -80,6 +80,24 @@ class RecipeTest {
     assertThat(network.names()).anyMatch(name -> isSixDeep(network, name));
   }
 
+  @Test
+  void oneInstitutionCanBeInAThirdOfTheTradesAndTheRateCanLeap() {
+    SplittableRandom random = new SplittableRandom(1);
+    Topology network = Networks.medium(random);
+    LedgerName busiest = network.names(LedgerKind.INSTITUTION).getFirst();
+    Workload leap =
+        new Market(network, 1_000, 100, random)
+            .trade(new Load(1_000, 12), Arrivals.LEAP, Market.Focus.DOMINANT);
+
+    assertThat(leap.trades())
+        .filteredOn(t -> t.seller().ledger().equals(busiest) || t.buyer().ledger().equals(busiest))
+        .hasSizeBetween(3_800, 4_200);
+    assertThat(leap.trades()).filteredOn(t -> t.sellerAtMillis() < 2_000).hasSizeBetween(10, 40);
+    assertThat(leap.trades())
+        .filteredOn(t -> t.sellerAtMillis() / 1_000 == 2)
+        .hasSizeBetween(1_100, 1_300);
+  }
+
   private static boolean isSixDeep(Topology network, LedgerName name) {
     return network.depth(name, Tree.SECURITIES) == 6 && network.depth(name, Tree.CASH) == 6;
   }
