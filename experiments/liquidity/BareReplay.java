@@ -126,8 +126,16 @@ public final class BareReplay {
     var configs = new LedgerConfigs(topology);
     for (LedgerName name : topology.names()) {
       nodes.put(name, new Node(configs.of(name)));
+      nodes.get(name).ledger.apply(nowMillis, new Command.SealKey(new Secret(1, 2, 3, nodes.size())));
       nodes.get(name).apply(new Command.Open(ISSUER));
     }
+  }
+
+  private CardKey institutionKey(LedgerName name) {
+    Ledger ledger = nodes.get(name).ledger;
+    return ledger.config().isFund()
+        ? institutionKey(ledger.config().securities().parent())
+        : ledger.directory().institution();
   }
 
   private void at(long millis, Runnable action) {
@@ -203,7 +211,7 @@ public final class BareReplay {
 
   private BareReplay run() {
     workload.holdings().forEach(this::fund);
-    NamedTrades.introduce(workload, (ledger, card) -> nodes.get(ledger).apply(card));
+    NamedTrades.introduce(workload, this::institutionKey, (ledger, card) -> nodes.get(ledger).apply(card));
     runUntil(ZERO);
     long endMillis = ZERO;
     for (int next = 0; next < workload.trades().size(); next++) {

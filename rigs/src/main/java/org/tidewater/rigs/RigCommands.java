@@ -7,6 +7,8 @@ import org.tidewater.rigs.bench.DriverCommand;
 import org.tidewater.rigs.bench.WorkloadCommand;
 import org.tidewater.rigs.chaos.ChaosCommand;
 import org.tidewater.rigs.chaos.CheckCommand;
+import org.tidewater.rigs.meter.RaceCommand;
+import org.tidewater.rigs.meter.roots.RootLoad;
 import org.tidewater.rigs.scenario.ScenarioCommand;
 
 /** What this jar adds to {@code tidewater}. The launcher has the same list, to choose the jar. */
@@ -22,6 +24,8 @@ public final class RigCommands implements CommandGroup {
         WorkloadCommand.class,
         BenchCommand.class,
         DriverCommand.class,
+        RaceCommand.class,
+        RootLoad.class,
         ScenarioCommand.class,
         SimulateCommand.class,
         ChaosCommand.class,
