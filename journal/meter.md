@@ -41,6 +41,23 @@ The fixes since 0.5.0 did not tax the plain trade. By name and by ticket, only a
 - **A planted tax.** One needless `List.of(command)` for each command in `Applier` put all four tiers over their budgets for allocation by name, by 58 to 132 bytes a trade.
 - **A real one, within minutes.** `27354037` made a method reference for every view of an instruction, which is 32 bytes a trade at the institutions. It is now made only for a held instruction, and the budget stayed.
 
+## Racing two builds
+
+`race` and `root-load` replace programs in `experiments/` that had stopped compiling. Each build has a class loader of its own, with this build's meter laid over it.
+
+Two runs so far, of `medium` at 3,000 a second for 10 s, on four overloaded cores. Each cell is the second build's time over the first's.
+
+| First build | Institutions | Hubs | Cash root | Depository |
+|---|---|---|---|---|
+| 0.5.0 | 0.96 | 0.87 | 0.83 | 0.85 |
+| The same build | **2.19** | 0.95 | 0.94 | 0.89 |
+
+**So the first row shows no gain.** Against 0.5.0 the outcomes and balances were the same, and the messages differed.
+The race reads the wall clock, so one long pause of the collector, or a wait for a core, falls on one build. That is our guess for the 2.19. The other cells suggest that the second build is favoured.
+Before it judges a gate, race a build against itself on idle cores, and try the thread's CPU time.
+
+`full-hot` puts one account in half of the trades, so `full-dominant` and `full-leap` were added for an institution in a third of them.
+
 ## Verdicts on raised budgets
 
 None so far.

@@ -30,7 +30,7 @@ public final class RaceCommand extends Subcommand {
   @Option(
       names = "--workload",
       paramLabel = "DIR",
-      description = "From the workload command. Default: medium, seed 1, 5,000 a second for 40 s.")
+      description = "From the workload command. Default: medium, seed 1, 3,000 a second for 10 s.")
   @Nullable Path workload;
 
   @Option(
@@ -74,7 +74,7 @@ public final class RaceCommand extends Subcommand {
     }
     Path scratch = Files.createTempDirectory("tidewater-race");
     try {
-      WorkloadFiles.write(Recipe.MEDIUM.generate(1, new Load(5_000, 40)), scratch);
+      WorkloadFiles.write(Recipe.MEDIUM.generate(1, new Load(3_000, 10)), scratch);
       return enter(builds, NetworkContestant.class, scratch, pairing.name());
     } finally {
       NetworkFolder.deleteTree(scratch);
