@@ -147,3 +147,16 @@ Shares are chosen by patterns, and the last takes all that the others exclude. A
 | `MembershipTest` | Not reproduced. It passed on two cores that it shared with another network and a compiler, in 793 s. Its one failure, no answer in 10 s, fits a start of other networks on its cores | None in the test. In CI it has four cores of its own |
 | `ExitCodesTest` | Not reproduced in four whole runs on two cores, three of them beside `MembershipTest`. We guessed that its release would not lock once the paused root was missed, but it passes after a pause of 6 s | None |
 | `RebuildRunbookTest` | Not reproduced in one run on two shared cores, of 329 s | None |
+
+## Two whole runs of the new schedule
+
+| Commit | Caches | Beside it | Took | Parts |
+|---|---|---|---|---|
+| `3f4b1993` | Two old releases | Other builds, on about eight cores | 26:00 | 40 of 43. Two faults of the product and one of a test |
+| `0551c0a7` | All | One small network, for five minutes | 20:58 | 43 of 43 |
+
+**So the aim of 15 minutes is missed,** and our estimate of 13.5 was wrong. The parts took about 380 core-minutes, which is 12 minutes of 32 cores, and the machine was full for most of the run.
+
+- `ledger` is pinned and near the end of the list. It began at 13:42, and ran alone for the last three minutes. Its tests read no clock, so start it first, with more JVMs.
+- `upgrade-live` began at 12:18, and `cli-operate` took 13 minutes. Start the first earlier, and split the second.
+- The simulator takes 48 core-minutes, `analysis` 23 and the planted bugs 21. In the idle class they ended at 13 to 17 minutes. Less work is the only cure for those.
