@@ -24,6 +24,7 @@ import org.tidewater.replica.answer.LeaderFigures;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.consensus.Stalls;
 import org.tidewater.replica.consensus.SteadyClock;
+import org.tidewater.replica.kept.BaseQuota;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.port.Ports;
@@ -94,6 +95,7 @@ public final class Host implements AutoCloseable {
             new Stalls(),
             new SharedBeat(),
             new WorkBudget(),
+            new BaseQuota(),
             new EntryBody(),
             callbacks::add);
     for (int number = 0; number < config.replicas().size(); number++) {

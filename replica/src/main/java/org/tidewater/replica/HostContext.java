@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.consensus.Stalls;
 import org.tidewater.replica.consensus.SteadyClock;
+import org.tidewater.replica.kept.BaseQuota;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.port.Ports;
 import org.tidewater.replica.store.Store;
@@ -30,6 +31,7 @@ record HostContext(
     Stalls stalls,
     SharedBeat beat,
     WorkBudget budget,
+    BaseQuota bases,
     EntryBody entryBody,
     Consumer<Runnable> later) {
   long nowMillis() {

@@ -101,7 +101,8 @@ final class HostedReplica {
             loop.outgoing().route(name(), self, name(), List.of(keeper.host())),
             keeper.sealer(),
             config.ledger().rules(),
-            loop.ports().randomness().stream("keeper/" + name()));
+            loop.ports().randomness().stream("keeper/" + name()),
+            loop.bases());
   }
 
   private void met(LedgerName child, LinkCarrier carrier) {

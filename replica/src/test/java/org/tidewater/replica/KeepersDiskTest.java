@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.KeeperStatus.Obstacle;
 import org.tidewater.replica.answer.KeeperStatus.State;
 
 /** A keeper acknowledges only what is on its disk. */
@@ -26,6 +27,43 @@ class KeepersDiskTest extends KeptNetwork {
 
     assertThat(answers).singleElement().isInstanceOf(Answer.Ok.class);
     assertThat(status(SELLER).state()).isEqualTo(State.COVERED);
+  }
+
+  @Test
+  void aKeeperThatAnswersAllTheTimeAndEverLaterIsGivenUpUntilItIsPromptAgain() {
+    keeper.vault.heldBack = new ArrayList<>();
+    for (int write = 0; write < 60; write++) {
+      rig.leader(SELLER).replica().submit(List.of(Orders.open("slow" + write)), _ -> {});
+      rig.run(100);
+      if (!keeper.vault.heldBack.isEmpty()) {
+        keeper.vault.heldBack.removeFirst().run();
+      }
+      if (write >= 20) {
+        assertThat(status(SELLER).state()).isEqualTo(State.UNCOVERED);
+      }
+    }
+    assertThat(status(SELLER).obstacle()).isIn(Obstacle.KEEPER_SLOW, Obstacle.KEEPER_SILENT);
+
+    keeper.vault.heldBack.forEach(Runnable::run);
+    keeper.vault.heldBack = null;
+
+    await(SELLER, State.COVERED);
+  }
+
+  @Test
+  void aRunThatIsSlowToOpenIsNotReplacedByAnother() {
+    keeper.kill();
+    open(SELLER, "uncovered");
+    keeper.opened.clear();
+    keeper.vault.heldBack = new ArrayList<>();
+    keeper.start();
+
+    rig.run(6_000);
+
+    assertThat(keeper.opened.get(SELLER)).hasSize(1);
+    keeper.vault.heldBack.forEach(Runnable::run);
+    keeper.vault.heldBack = null;
+    await(SELLER, State.COVERED);
   }
 
   @Test

@@ -57,6 +57,11 @@ final class MemoryVault implements Vault {
   public void fence(LedgerName ledger) {}
 
   @Override
+  public boolean isFencing(LedgerName ledger) {
+    return false;
+  }
+
+  @Override
   public void note(LedgerName ledger, byte[] record, int needed) {
     List<byte[]> notes = files.computeIfAbsent("notes of " + ledger, _ -> new ArrayList<>());
     notes.add(record);

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.config.KeeperConfig;
 import org.tidewater.replica.keeper.Keeper;
@@ -13,6 +14,7 @@ import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.seal.LedgerKey;
+import org.tidewater.replica.wire.Envelope;
 import org.tidewater.replica.wire.KeeperFrame;
 import org.tidewater.replica.wire.PacketCodec;
 
@@ -30,6 +32,9 @@ final class RigKeeper implements Clock, Observer {
 
   /** It takes no part of a base, as if its line were slow. */
   boolean takesNoParts;
+
+  /** The runs that each ledger has asked it to open. */
+  final Map<LedgerName, Set<CoverTag>> opened = new HashMap<>();
 
   private final Rig rig;
   private final Map<HostId, Machine> askers = new HashMap<>();
@@ -66,6 +71,11 @@ final class RigKeeper implements Clock, Observer {
     inFlight.add(() -> {
       if (keeper != null && !cutOff.contains(from.ledger())) {
         askers.put(from.config.id(), from);
+        for (Envelope envelope : PacketCodec.decode(packet)) {
+          if (envelope.frame() instanceof KeeperFrame.Open open) {
+            opened.computeIfAbsent(envelope.to(), _ -> new HashSet<>()).add(open.run());
+          }
+        }
         keeper.receive(from.config.id(), packet);
       }
     });

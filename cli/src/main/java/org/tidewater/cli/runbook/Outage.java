@@ -90,6 +90,8 @@ public final class Outage {
     if ("referee_silent".equals(cover.obstacle())) {
       return step.say(
           "Mend the link to its parent. If that will not return, see 'Vouch' in docs/operate/disaster.md.");
+    } else if ("keeper_slow".equals(cover.obstacle())) {
+      return step.say("Give the keeper a disk and a link as quick as a replica's.");
     } else if ("keeper_silent".equals(cover.obstacle()) || "keeper_full".equals(cover.obstacle())) {
       return step.say(
               "Start the keeper or free its disk. If its disk is lost, start it with no data:")

@@ -33,6 +33,7 @@ public record KeeperStatus(State state, long keptIndex, @Nullable Obstacle obsta
   public enum Obstacle {
     KEEPER_SILENT("the keeper does not answer"),
     KEEPER_FULL("the keeper's disk is full or too slow"),
+    KEEPER_SLOW("the keeper answers too slowly"),
     WRONG_KEY("the keeper's run was not sealed with this ledger's key"),
     OTHER_RULES("the keeper's run was written by another release"),
     DAMAGED_RUN("the keeper's run is damaged"),

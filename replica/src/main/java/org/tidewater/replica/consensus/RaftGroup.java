@@ -34,6 +34,7 @@ public final class RaftGroup {
   private final LeaderWatch leaderWatch;
   private final Election election;
   private final LogClock logClock;
+  private final Soundings soundings;
   private final Successors successors;
   private final HeldLog held;
   private final FollowerCommit followerCommit;
@@ -52,7 +53,8 @@ public final class RaftGroup {
     leaderWatch = new LeaderWatch(context);
     election = new Election(context, log, leaderWatch);
     logClock = new LogClock(context.clock(), context.store(), context.size());
-    successors = new Successors(context);
+    soundings = new Soundings(context);
+    successors = new Successors(context, soundings);
     held = new HeldLog(context, log, retention, applied);
     followerCommit = new FollowerCommit(context);
   }
@@ -92,6 +94,11 @@ public final class RaftGroup {
           logClock.report(from, reply.wallMillis(), reply.echo().sentMillis());
           leading.receive(from, reply, now);
           held.commitThrough(leading.committed());
+        }
+      }
+      case PeerMessage.Sounding sounding -> {
+        if (current) {
+          soundings.receive(from, sounding, leader(), now);
         }
       }
       case PeerMessage.Doubt _ -> doubted(from, now);
@@ -260,7 +267,10 @@ public final class RaftGroup {
   /** Asks a follower to stand for election, if it holds the whole log. Returns whether it does. */
   boolean invite(int peer, boolean byOperator) {
     attend(peer);
-    boolean level = leading != null && leading.follower(peer).match == log.lastIndex();
+    // Over a slow link the invitation follows the entries, since their answer would come too late.
+    boolean level =
+        leading != null
+            && (soundings.isLate(peer) ? leading.follower(peer).next - 1 : leading.follower(peer).match) == log.lastIndex();
     if (level) {
       context.peers().send(peer, new PeerMessage.Invitation(term(), byOperator));
     }

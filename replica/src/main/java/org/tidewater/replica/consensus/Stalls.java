@@ -37,8 +37,12 @@ public final class Stalls {
     }
   }
 
+  boolean isFlooded(long nowMillis) {
+    return nowMillis < floodUntilMillis;
+  }
+
   public void note(long stallMillis, long nowMillis) {
-    boolean inFlood = nowMillis < floodUntilMillis;
+    boolean inFlood = isFlooded(nowMillis);
     int mostMillis = inFlood ? MOST_PATIENCE_IN_A_FLOOD_MILLIS : MOST_PATIENCE_MILLIS;
     int failureMillis = inFlood ? FAILURE_IN_A_FLOOD_MILLIS : FAILURE_MILLIS;
     long remembered = remembered(nowMillis);

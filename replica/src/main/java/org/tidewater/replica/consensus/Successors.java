@@ -11,7 +11,7 @@ import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.wire.PeerMessage;
 
 /**
- * Finds a follower that would lead better than this replica. A leader whose disk is slow, whose
+ * Finds a follower that would lead better than this replica. A leader whose disk or link is slow, whose
  * machine is robbed or full, or whose site is distant still sends heartbeats, so nobody would
  * depose it, yet every commit waits for it. Nothing here bears on safety. See
  * journal/three-sites.md.
@@ -71,6 +71,7 @@ final class Successors {
   }
 
   private final RaftContext context;
+  private final Soundings soundings;
   private final List<Candidate> candidates;
   private int invitedTerm;
   private int operatorsTerm;
@@ -80,8 +81,9 @@ final class Successors {
   private long fullSinceMillis = NEVER;
   private double stagger = 1;
 
-  Successors(RaftContext context) {
+  Successors(RaftContext context, Soundings soundings) {
     this.context = context;
+    this.soundings = soundings;
     this.candidates = IntStream.range(0, context.size()).mapToObj(Candidate::new).toList();
   }
 
@@ -92,6 +94,7 @@ final class Successors {
   }
 
   void elected(int term, long nowMillis) {
+    soundings.elected();
     wasInvited = term == invitedTerm;
     electedMillis = nowMillis;
     staysUntilMillis = term == operatorsTerm ? nowMillis + OPERATORS_CHOICE_MILLIS : 0;
@@ -110,8 +113,10 @@ final class Successors {
   /** Call it before the reply is counted as an answer. */
   void report(Progress follower, PeerMessage.Appended reply, long lastIndex, long nowMillis) {
     Candidate it = candidates.get(follower.peer);
+    soundings.answered(it.replica, reply.term(), nowMillis - reply.echo().sentMillis(), nowMillis);
     boolean steady =
         reply.quickDisk()
+            && !soundings.isLate(it.replica)
             && reply.stolenPercent() < SOUND_PERCENT
             && lastIndex - reply.index() <= LEVEL_ENTRIES
             && nowMillis - Math.min(follower.askedMillis, reply.echo().sentMillis())
@@ -125,13 +130,15 @@ final class Successors {
 
   /** Whether it is following, and would have no cause to hand over in its turn. */
   boolean isFit(int follower, long nowMillis) {
-    return withQuickDisks(nowMillis)
+    return !soundings.isLate(follower) && withQuickDisks(nowMillis)
         .anyMatch(each -> each.replica == follower && each.stolenPercent < ROBBED_PERCENT);
   }
 
   /** A follower that would do better, or {@link Vote#NOBODY} if this leader stays. */
   int choose(long nowMillis) {
-    if (context.store().health().isSlow()) {
+    if (soundings.quicker() != Vote.NOBODY && candidates.get(soundings.quicker()).quickDisk) {
+      return soundings.quicker();
+    } else if (context.store().health().isSlow()) {
       // Unless a majority's disks are quick, any leader would wait.
       return withQuickDisks(nowMillis).count() >= context.majority()
           ? best(withQuickDisks(nowMillis), comparingLong(each -> -each.heardMillis))
@@ -183,6 +190,7 @@ final class Successors {
   /** Each attempt stops the log, so a follower that does not take the lead must earn another. */
   void tried(int follower) {
     candidates.get(follower).steadyMillis = NEVER;
+    soundings.forget();
     fullSinceMillis = NEVER;
   }
 

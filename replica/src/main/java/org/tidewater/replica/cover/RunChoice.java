@@ -129,12 +129,15 @@ final class RunChoice {
   /** Replaces a feed that is over, and begins one where there is none. */
   void review(Runnable takenOver, long nowMillis) {
     boolean resumes = isResuming();
-    if (feed != null && feed.isOver()) {
+    if (feed != null && !feed.isOver() && feed.obstacle() != null) {
+      obstacle = feed.obstacle();
+    } else if (feed != null && feed.isOver()) {
       Feed.Stage end = feed.stage();
       obstacle = end == Feed.Stage.TAKEN ? Obstacle.TAKEN_OVER : feed.obstacle();
+      boolean isLate = obstacle == Obstacle.KEEPER_SILENT || obstacle == Obstacle.KEEPER_SLOW;
       boolean hurried =
           resumes
-              ? end == Feed.Stage.SHUT || obstacle == Obstacle.KEEPER_SILENT
+              ? end == Feed.Stage.SHUT || isLate
               : mustTurn() && turnByMillis > nowMillis;
       feedNotBeforeMillis = hurried ? 0 : nowMillis + RETRY_MILLIS;
       dropFeed(nowMillis);
@@ -145,7 +148,7 @@ final class RunChoice {
       } else if (end == Feed.Stage.SHUT && resumes) {
         turnBy(nowMillis + Feed.PATIENCE_MILLIS);
       } else if (resumes
-          || (end == Feed.Stage.FAILED && obstacle != Obstacle.KEEPER_SILENT && hurried)) {
+          || (end == Feed.Stage.FAILED && !isLate && hurried)) {
         turnBy(nowMillis);
       }
     }
@@ -187,7 +190,7 @@ final class RunChoice {
 
   /** Lets go of entries that no run has come for. Returns when more is due. */
   long step(long nowMillis) {
-    if (nowMillis >= heldUntilMillis && feed == null) {
+    if (nowMillis >= heldUntilMillis && (feed == null || feed.stage() == Feed.Stage.SURVEYING)) {
       heldUntilMillis = NEVER;
       member.raft().holdAfter(NEVER);
     }

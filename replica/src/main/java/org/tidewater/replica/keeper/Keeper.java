@@ -96,6 +96,7 @@ public final class Keeper {
     long nowMillis = clock.monotonicMillis();
     List<Envelope> atOnce = new ArrayList<>();
     List<Envelope> later = new ArrayList<>();
+    List<Envelope> fenced = new ArrayList<>();
     for (Envelope reply : replies) {
       if (reply.frame() instanceof KeeperFrame.Kept kept
           && kept.verdict() == KeeperFrame.Verdict.HELD) {
@@ -105,12 +106,17 @@ public final class Keeper {
           atOnce.add(new Envelope(reply.to(), reply.to(), 0, kept.promisingNothing()));
         }
         earlier.add(nowMillis);
-        later.add(reply);
+        (vault.isFencing(reply.to()) ? fenced : later).add(reply);
       } else {
         atOnce.add(reply);
       }
     }
     send(to, atOnce);
+    sendOnceDurable(to, later);
+    sendOnceDurable(to, fenced); // Or one ledger's change of run would hold up all of its host's.
+  }
+
+  private void sendOnceDurable(HostId to, List<Envelope> later) {
     if (!later.isEmpty()) {
       vault.whenDurable(
           later.stream().map(Envelope::to).toList(),

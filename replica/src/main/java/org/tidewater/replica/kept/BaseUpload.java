@@ -47,6 +47,7 @@ final class BaseUpload {
   private int chunksStored;
   private long dueMillis;
   private boolean failed;
+  private boolean inQuota = true;
 
   BaseUpload(
       KeeperLine line,
@@ -57,6 +58,7 @@ final class BaseUpload {
       @Nullable BaseContents last,
       Runnable wake) {
     this.line = line;
+    line.bases().take();
     this.shelf = store.shelf();
     this.run = run;
     this.term = term;
@@ -136,10 +138,12 @@ final class BaseUpload {
       sendPages(pageParts.get(pagePartsStored));
     } else if (chunksStored < chunks.size()) {
       put(stateId, chunksStored, chunks.get(chunksStored));
-    } else if (soundIndex >= position.index()) {
-      line.send(new KeeperFrame.Rebase(run, term, line.seal(position, contents())));
     } else {
-      return Long.MAX_VALUE;
+      leaveQuota();
+      if (soundIndex < position.index()) {
+        return Long.MAX_VALUE;
+      }
+      line.send(new KeeperFrame.Rebase(run, term, line.seal(position, contents())));
     }
     dueMillis = nowMillis + RETRY_MILLIS;
     return dueMillis;
@@ -163,7 +167,15 @@ final class BaseUpload {
     line.send(new KeeperFrame.Put(run, term, bundle, part, line.sealPart(bundle, part, plain)));
   }
 
-  void releasePages() {
+  private void leaveQuota() {
+    if (inQuota) {
+      inQuota = false;
+      line.bases().giveBack();
+    }
+  }
+
+  void end() {
+    leaveQuota();
     release.run();
   }
 

@@ -23,7 +23,12 @@ public final class Feed {
   private static final int LONG_PATIENCE_MILLIS = 1_000;
 
   private static final int FIRST_PATIENCE_MILLIS = 400;
+
+  /** Nobody waits for a run that covers nothing yet, and each new one costs the keeper syncs. */
+  private static final int OPENING_PATIENCE_MILLIS = 10_000;
+
   private static final int RETRY_MILLIS = 60;
+  private static final int SLOWEST_RETRY_MILLIS = 500;
   private static final int COMMIT_NEWS_MILLIS = 100;
   private static final int REST_MILLIS = 1_000;
   private static final int BASE_RETRY_MILLIS = 2_000;
@@ -58,6 +63,7 @@ public final class Feed {
   private final boolean opens;
   private final boolean mayBeOutdated;
   private final long nonce;
+  private final Arrears arrears = new Arrears();
   private Stage stage = Stage.SURVEYING;
   private @Nullable Obstacle obstacle;
   private KeeperFrame.@Nullable Holdings holdings;
@@ -168,7 +174,7 @@ public final class Feed {
     if (!continues) {
       base = null;
       startFrom(books.applied());
-      beginBase();
+      dropUpload();
     }
     Position start = raft.log().entriesAfter(sent, 0).previous();
     open = new KeeperFrame.Open(run, term, after, line.label(run), start, continues);
@@ -228,9 +234,13 @@ public final class Feed {
           heard(nowMillis);
         }
         stage = Stage.FEEDING;
+        if (answeredRound < datedRound && kept.round() >= datedRound) {
+          openMillis = datedMillis;
+          arrears.noteTrip(nowMillis - datedMillis);
+        }
         answeredRound = Math.max(answeredRound, kept.round());
-        openMillis = answeredRound >= datedRound ? datedMillis : openMillis;
         held = Math.max(held, kept.held());
+        tripMillis = Math.max(tripMillis, arrears.answered(held, answeredRound, nowMillis));
         committed = Math.max(committed, kept.committed());
         named |= kept.named();
         sinceBaseBytes = kept.sinceBaseBytes();
@@ -264,14 +274,33 @@ public final class Feed {
     } else if (stage == Stage.FEEDING) {
       append(nowMillis);
     }
-    if (!isOver() && nowMillis >= silentMillis()) {
-      fail(Obstacle.KEEPER_SILENT);
+    if (!isOver()) {
+      judge(nowMillis);
     }
     if (isOver()) {
       return NEVER;
     }
-    dueMillis = Math.min(silentMillis(), nextSendMillis());
-    return stage == Stage.FEEDING ? Math.min(dueMillis, stepBase(nowMillis)) : dueMillis;
+    dueMillis = Math.min(obstacle == Obstacle.KEEPER_SILENT ? NEVER : silentMillis(), nextSendMillis());
+    long due = obstacle == Obstacle.KEEPER_SILENT ? dueMillis : Math.min(dueMillis, arrears.dueMillis(nowMillis));
+    return stage == Stage.FEEDING ? Math.min(due, stepBase(nowMillis)) : due;
+  }
+
+  private void judge(long nowMillis) {
+    arrears.look(books.applied().index(), isReliedOn(), nowMillis);
+    if (nowMillis >= silentMillis()) {
+      obstacle = Obstacle.KEEPER_SILENT;
+    } else {
+      boolean slow = isReliedOn() ? arrears.isTooLong() : !arrears.isLevel();
+      obstacle = slow ? Obstacle.KEEPER_SLOW : null;
+    }
+    if (obstacle != null && (isReliedOn() || owedMillis <= nowMillis - OPENING_PATIENCE_MILLIS)) {
+      stage = Stage.FAILED;
+    }
+  }
+
+  /** Whether the gate waits for this run. */
+  private boolean isReliedOn() {
+    return !opens || names;
   }
 
   private long silentMillis() {
@@ -286,14 +315,21 @@ public final class Feed {
 
   private long nextSendMillis() {
     if (owedMillis != NEVER) {
-      return sentMillis + RETRY_MILLIS;
+      return sentMillis + retryMillis();
     }
     return sentMillis
         + (toldCommitted < books.applied().index() ? COMMIT_NEWS_MILLIS : REST_MILLIS);
   }
 
+  /** Hundreds of ledgers that repeated themselves would keep a keeper that is behind so. */
+  private long retryMillis() {
+    return isReliedOn() || sentMillis < owedMillis
+        ? RETRY_MILLIS
+        : Math.clamp(sentMillis - owedMillis, RETRY_MILLIS, SLOWEST_RETRY_MILLIS);
+  }
+
   private void repeat(KeeperFrame.Request request, long nowMillis) {
-    if (nowMillis >= sentMillis + RETRY_MILLIS) {
+    if (nowMillis >= sentMillis + retryMillis()) {
       send(request, nowMillis);
     }
   }
@@ -322,6 +358,7 @@ public final class Feed {
     }
     if (held < sent || answeredRound < wantedRound) {
       neededMillis = Math.min(neededMillis, nowMillis);
+      arrears.await(last, wantedRound, nowMillis);
     }
   }
 
@@ -343,7 +380,10 @@ public final class Feed {
       baseNotBeforeMillis = nowMillis + BASE_RETRY_MILLIS;
     }
     if (upload == null && nowMillis >= baseNotBeforeMillis && needsBase()) {
-      beginBase();
+      if (!line.bases().hasRoom()) {
+        return nowMillis + RETRY_MILLIS;
+      }
+      upload = new BaseUpload(line, books.store(), run, term, books.freeze(), base, books::wake);
     }
     return upload == null
         ? NEVER
@@ -360,14 +400,9 @@ public final class Feed {
   /** Whoever drops a feed calls this, so that the pages of its base may leave the disk. */
   public void dropUpload() {
     if (upload != null) {
-      upload.releasePages();
+      upload.end();
       upload = null;
     }
-  }
-
-  private void beginBase() {
-    dropUpload();
-    upload = new BaseUpload(line, books.store(), run, term, books.freeze(), base, books::wake);
   }
 
   /** Returns a round that is answered only if the run is open after this call. */
@@ -395,7 +430,7 @@ public final class Feed {
 
   /** Whether a ledger that began to wait for this run would not wait long. */
   public boolean isLevel() {
-    return stage == Stage.FEEDING && base != null && raft.last().index() - held <= LEVEL_ENTRIES;
+    return stage == Stage.FEEDING && base != null && obstacle == null && raft.last().index() - held <= LEVEL_ENTRIES;
   }
 
   /** The latest time at which the run is known to have been open. */
@@ -420,6 +455,7 @@ public final class Feed {
     return stage != Stage.SURVEYING && !isWriting();
   }
 
+  /** Why it has failed, or why a run that covers nothing yet would not do. */
   public @Nullable Obstacle obstacle() {
     return obstacle;
   }

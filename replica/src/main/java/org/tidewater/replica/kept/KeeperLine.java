@@ -49,12 +49,14 @@ public final class KeeperLine {
   private final Sealer sealer;
   private final Rules rules;
   private final RandomGenerator random;
+  private final BaseQuota bases;
   private Supplier<Command.@Nullable Stop> lastStop = () -> null;
   private boolean baseIsEarlier;
   private long timeOffsetMillis;
   private long timeFreshUntilMillis;
 
-  public KeeperLine(Route route, Sealer sealer, Rules rules, RandomGenerator random) {
+  public KeeperLine(Route route, Sealer sealer, Rules rules, RandomGenerator random, BaseQuota bases) {
+    this.bases = bases;
     this.route = route;
     this.sealer = sealer;
     this.rules = rules;
@@ -63,6 +65,10 @@ public final class KeeperLine {
 
   void send(KeeperFrame.Request request) {
     route.send(0, request);
+  }
+
+  BaseQuota bases() {
+    return bases;
   }
 
   public void askTime() {

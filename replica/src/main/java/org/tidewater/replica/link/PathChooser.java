@@ -23,6 +23,8 @@ final class PathChooser {
   private long searchAt = NEVER;
   private long searchNotBefore = Long.MIN_VALUE;
   private long recheckAt = NEVER;
+  private long calledMillis;
+  private long detourTripMillis;
 
   PathChooser(LinkCarrier carrier) {
     this.carrier = carrier;
@@ -60,11 +62,14 @@ final class PathChooser {
   /** Returns whether this end has chosen a path, and so must find out what the last one lost. */
   boolean receive(Path path, int speaker, Probe probe, long nowMillis) {
     boolean direct = carrier.startsHere(path) && path.far() == speaker;
-    boolean chosen = probe == Probe.ECHO && (searching || (direct && detour != null));
+    // A direct path that is only slow answers too, and is no reason to leave a quicker detour.
+    boolean returns = direct && detour != null && nowMillis - calledMillis <= detourTripMillis + 2 * PATIENCE_MILLIS;
+    boolean chosen = probe == Probe.ECHO && (searching || returns);
     if (probe == Probe.CALL) {
       carrier.send(path, Probe.ECHO);
     } else if (chosen) {
       carrier.send(path, Probe.CHOSEN);
+      detourTripMillis = nowMillis - calledMillis;
     }
     if (chosen || probe == Probe.CHOSEN) {
       answered();
@@ -80,10 +85,12 @@ final class PathChooser {
       searchAt = NEVER;
       searchNotBefore = nowMillis + SEARCH_GAP_MILLIS;
       searching = true;
+      calledMillis = nowMillis;
       carrier.paths().forEach(this::call);
     }
     if (nowMillis >= recheckAt) {
       recheckAt = nowMillis + RECHECK_MILLIS;
+      calledMillis = nowMillis;
       carrier.paths().stream().filter(carrier::startsHere).forEach(this::call);
     }
     return Math.min(searchAt, recheckAt);

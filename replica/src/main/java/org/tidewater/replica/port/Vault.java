@@ -31,6 +31,9 @@ public interface Vault {
   /** No crash keeps a later record of this ledger, unless all its earlier ones are durable. */
   void fence(LedgerName ledger);
 
+  /** Whether {@link #whenDurable} would wait for a fence of this ledger's. */
+  boolean isFencing(LedgerName ledger);
+
   /**
    * Adds a record to a log that all ledgers share, so that one sync serves them all.
    *

@@ -111,6 +111,19 @@ public sealed interface PeerMessage {
   /** The sender misses its leader. A leader answers with an append, and a follower asks too. */
   record Doubt(int term) implements Raft {}
 
+  /** A leader whose followers all answer late finds out how quick they are with each other. */
+  record Sounding(int term, Step step, long millis) implements Raft {
+    public enum Step {
+      /** From the leader to one follower. */
+      ASK,
+      /** From that one to the others, with the time on its own clock. */
+      CALL,
+      ECHO,
+      /** To the leader, with a round trip. */
+      REPORT
+    }
+  }
+
   /**
    * Asks for a vote.
    *

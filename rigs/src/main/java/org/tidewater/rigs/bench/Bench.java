@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -83,6 +85,7 @@ public final class Bench {
   private final Consumer<String> out;
   private final Probes probes;
   private final List<String> setUp = new ArrayList<>();
+  private final Queue<String> printed = new ConcurrentLinkedQueue<>();
   private Sender sender;
   private long dueMillis;
   private Pairing pairing = Pairing.BY_TICKET;
@@ -102,7 +105,7 @@ public final class Bench {
     this.workload = workload;
     this.results = results;
     this.warmUp = warmUp;
-    this.out = out;
+    this.out = out.andThen(printed::add);
     sender = this::prepareHere;
   }
 
@@ -129,22 +132,42 @@ public final class Bench {
 
   /**
    * Starts a network beside the results, and stops it again. Its files are deleted if the run
-   * passes, unless they are to be kept.
+   * passes and lets no trade expire that could have settled, unless they are to be kept.
    */
   public Summary runLocally(Packing packing, Settings settings, Scenario scenario, boolean keep)
       throws IOException, InterruptedException {
     return onNewNetwork(
         packing,
         settings,
-        network -> run(network.folder(), network, scenario),
-        summary -> summary.holds() && !keep);
+        network -> {
+          Summary summary = run(network.folder(), network, scenario);
+          printed.addAll(summary.lines());
+          return summary;
+        },
+        summary -> summary.isFlawless() && !keep);
   }
 
   /** Starts the workload's network, unfunded, for any use. {@code discard} deletes its files. */
   public <T> T onNewNetwork(Packing packing, Settings settings, Use<T> use, Predicate<T> discard)
       throws IOException, InterruptedException {
     Path folder = Files.createTempDirectory(results.folder(), "network-");
-    T result;
+    boolean discards = false;
+    try {
+      T result = startAndUse(folder, packing, settings, use);
+      discards = discard.test(result);
+      return result;
+    } finally {
+      if (discards) {
+        new NetworkFolder(folder).delete();
+      } else {
+        Files.write(folder.resolve("bench.log"), printed);
+        out.accept("The network's disks and logs are in " + folder);
+      }
+    }
+  }
+
+  private <T> T startAndUse(Path folder, Packing packing, Settings settings, Use<T> use)
+      throws IOException, InterruptedException {
     try (LocalNetwork network =
         LocalNetwork.create(folder, workload.topology(), packing, settings)) {
       out.accept("Starting " + network.plan().describe());
@@ -155,18 +178,12 @@ public final class Bench {
       }
       setUp.add(done("Started"));
       try {
-        result = use.of(network);
+        return use.of(network);
       } finally {
         // A crash explains whatever else went wrong, so it takes that failure's place.
         network.checkNoneCrashed();
       }
     }
-    if (discard.test(result)) {
-      new NetworkFolder(folder).delete();
-    } else {
-      out.accept("The network's disks and logs are in " + folder);
-    }
-    return result;
   }
 
   /** Adds the workload's holdings to whatever the network has. Nobody else may be trading. */
@@ -320,7 +337,7 @@ public final class Bench {
     return new Replayed(answers, cpu, result(faults), result(readings));
   }
 
-  private static <T> Future<T> beside(String name, Callable<T> work) {
+  static <T> Future<T> beside(String name, Callable<T> work) {
     FutureTask<T> task = new FutureTask<>(work);
     start(name, task);
     return task;

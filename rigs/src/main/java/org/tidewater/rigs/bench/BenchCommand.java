@@ -42,6 +42,7 @@ public final class BenchCommand extends Subcommand {
           "--faults",
           "--kill-leader",
           "--lose-site",
+          "--cut-site",
           "--wipe",
           "--roll",
           "--replicas",
@@ -78,6 +79,11 @@ public final class BenchCommand extends Subcommand {
   @Nullable Long faultSeed;
 
   @Option(
+      names = "--keeper-faults",
+      description = "With --faults: also kills, pauses or slows a keeper about every ten seconds.")
+  boolean strikesKeepers;
+
+  @Option(
       names = "--kill-leader",
       split = ",",
       paramLabel = "LEDGER",
@@ -90,6 +96,11 @@ public final class BenchCommand extends Subcommand {
       names = "--lose-site",
       description = "Kills one replica of every ledger at once, for the middle third of the run.")
   boolean losesSite;
+
+  @Option(
+      names = "--cut-site",
+      description = "The same, but they only fall silent, and so do a third of the keepers.")
+  boolean cutsSite;
 
   @Option(
       names = "--wipe",
@@ -241,6 +252,13 @@ public final class BenchCommand extends Subcommand {
     require(
         !losesSite || (faultSeed == null && killed.isEmpty() && wiped == null),
         "--lose-site does not go with --faults, --kill-leader or --wipe");
+    require(
+        !cutsSite || (faultSeed == null && killed.isEmpty() && wiped == null && !losesSite),
+        "--cut-site does not go with --faults, --kill-leader, --wipe or --lose-site");
+    require(faultSeed != null || !strikesKeepers, "--keeper-faults needs --faults");
+    require(
+        rolledTo == null || !(strikesKeepers || cutsSite),
+        "--roll does not go with --keeper-faults or --cut-site");
   }
 
   private Packing packing(Workload workload) {
@@ -268,7 +286,12 @@ public final class BenchCommand extends Subcommand {
       return new LeaderKills(workload, killed);
     } else if (losesSite) {
       return new SiteLoss(workload);
+    } else if (cutsSite) {
+      return new SiteCut(workload);
+    } else if (faultSeed == null) {
+      return Scenario.CALM;
     }
-    return faultSeed == null ? Scenario.CALM : new RandomFaults(workload.topology(), faultSeed);
+    Scenario ofReplicas = new RandomFaults(workload.topology(), faultSeed);
+    return strikesKeepers ? new KeeperFaults(ofReplicas, faultSeed) : ofReplicas;
   }
 }

@@ -39,6 +39,11 @@ public final class Summary {
     return checks.stream().allMatch(Check::holds);
   }
 
+  /** Whether there is nothing that the logs would be needed to explain. */
+  boolean isFlawless() {
+    return holds() && figures.expired() == 0;
+  }
+
   public FinalAnswers answers() {
     return answers;
   }

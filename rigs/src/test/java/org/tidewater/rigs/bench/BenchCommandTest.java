@@ -95,6 +95,27 @@ class BenchCommandTest {
   }
 
   @Test
+  void settlesWhileAKeeperIsStruckToo() throws IOException {
+    assertThat(bench(List.of(sale("late", 5_000, 120_000)), 1, "--faults=1", "--keeper-faults"))
+        .containsPattern("(killing|pausing|slowing) [a-z0-9-]+-keeper")
+        .containsPattern("killing .*, the leader of (meridian-csd|caldera-reserve)");
+  }
+
+  @Test
+  void settlesWhileASiteIsSilentAndKeepsWhatItPrinted() throws IOException {
+    List<Trade> trades = List.of(sale("cut", 7_500, 120_000), sale("back", 15_000, 120_000));
+
+    assertThat(bench(trades, 2, "--cut-site", "--keep"))
+        .containsPattern("paused \\[.*-keeper\\]")
+        .contains("in the first 10 s after the cut", "in the first 10 s after the return");
+    try (Stream<Path> files = Files.walk(folder)) {
+      assertThat(files.filter(file -> file.endsWith("bench.log")).findAny().orElseThrow())
+          .content()
+          .contains("resumed them", "PASSED");
+    }
+  }
+
+  @Test
   void settlesASaleWhoseLedgerLostEveryMachine() throws IOException {
     assertThat(benchOneLateTrade("--wipe=alder"))
         .contains("killed alder, which was covered", "alder is serving, with nothing lost");

@@ -17,8 +17,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import org.tidewater.api.disk.Sync;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -37,21 +38,27 @@ final class AheadLog implements Closeable {
   private final Path folder;
   private final Scribe scribe;
   private final HeldFiles held;
+  private final Syncer syncer;
   private final Consumer<Throwable> onHalt;
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("ahead").daemon().factory());
   private final Map<LedgerName, Deque<byte[]>> needed = new HashMap<>();
   private final List<Path> files = new ArrayList<>();
+
+  /** The file whose next sync has yet to begin, if there is one. */
+  private final AtomicReference<@Nullable RecordFile> awaitingSync = new AtomicReference<>();
+
   private RecordFile file;
   private long roomBytes = FILE_BYTES;
   private CompletableFuture<Void> synced = CompletableFuture.completedFuture(null);
   private CompletableFuture<Void> swept = synced;
 
-  AheadLog(Path folder, Scribe scribe, HeldFiles held, Consumer<Throwable> onHalt)
+  AheadLog(Path folder, Scribe scribe, HeldFiles held, Syncer syncer, Consumer<Throwable> onHalt)
       throws IOException {
     this.folder = folder;
     this.scribe = scribe;
     this.held = held;
+    this.syncer = syncer;
     this.onHalt = onHalt;
     file = new RecordFile(pathOf(0));
     for (Path path : new TreeSet<>(Folders.filesIn(folder))) {
@@ -104,20 +111,23 @@ final class AheadLog implements Closeable {
     ledger.write(out);
     RecordFile target = file;
     target.add(out.writeRaw(note, 0, note.length).toArray());
-    synced = after(synced, () -> sync(target));
+    if (!target.equals(awaitingSync.getAndSet(target))) {
+      synced = after(synced, () -> sync(target));
+    }
   }
 
-  /** The first task takes all that is waiting, and leaves the next nothing to do. */
+  /** It takes every note so far, so no answer waits for more than two syncs. */
   private void sync(RecordFile target) throws IOException {
+    awaitingSync.compareAndSet(target, null);
     int count = target.unwritten();
     if (count > 0) {
       boolean isNew = target.isNew();
       held.check(target.path());
       target.write(count);
       held.hold(target.path());
-      Sync.one(target.path());
+      syncer.sync(target.path());
       if (isNew) {
-        Sync.one(folder);
+        syncer.sync(folder);
       }
     }
   }

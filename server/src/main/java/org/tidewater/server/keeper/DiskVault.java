@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future.State;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.tidewater.api.disk.Sync;
@@ -62,8 +63,8 @@ final class DiskVault implements Vault, Closeable {
     }
     // A process that was killed left its last writes in the cache, and deletions will rely on them.
     Sync.tree(folder);
-    scribe = new Scribe(folder, held, mostUnwrittenBytes, onHalt);
-    ahead = new AheadLog(folder, scribe, held, onHalt);
+    scribe = new Scribe(folder, held, mostUnwrittenBytes, Sync::one, onHalt);
+    ahead = new AheadLog(folder, scribe, held, Sync::one, onHalt);
   }
 
   @Override
@@ -106,6 +107,12 @@ final class DiskVault implements Vault, Closeable {
   }
 
   @Override
+  public boolean isFencing(LedgerName ledger) {
+    fences.computeIfPresent(ledger, (_, fence) -> fence.state() == State.SUCCESS ? null : fence);
+    return fences.containsKey(ledger);
+  }
+
+  @Override
   public void note(LedgerName ledger, byte[] record, int needed) {
     ahead.add(ledger, record, needed);
   }
@@ -119,7 +126,7 @@ final class DiskVault implements Vault, Closeable {
   public void whenDurable(List<LedgerName> asking, Runnable done) {
     CompletableFuture<Void> all = ahead.synced();
     for (LedgerName ledger : asking) {
-      all = CompletableFuture.allOf(all, fences.getOrDefault(ledger, all));
+      all = isFencing(ledger) ? CompletableFuture.allOf(all, fences.get(ledger)) : all;
     }
     var _ = all.thenRunAsync(done, loop);
   }

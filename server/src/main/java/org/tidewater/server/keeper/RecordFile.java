@@ -1,5 +1,7 @@
 package org.tidewater.server.keeper;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -53,6 +55,7 @@ final class RecordFile {
   }
 
   private final Path path;
+  private final Path folder;
   private final NavigableMap<Integer, Long> anchors = new TreeMap<>();
   private final List<byte[]> unwritten = new ArrayList<>();
   private int written;
@@ -64,6 +67,7 @@ final class RecordFile {
   /** One that is not on the disk yet. */
   RecordFile(Path path) {
     this.path = path;
+    this.folder = requireNonNull(path.getParent());
   }
 
   /** Finds a file's records. What follows the last whole one is a torn write, and is cut off. */
@@ -108,6 +112,10 @@ final class RecordFile {
 
   Path path() {
     return path;
+  }
+
+  Path folder() {
+    return folder;
   }
 
   synchronized boolean isNew() {

@@ -1,25 +1,29 @@
 package org.tidewater.server.keeper;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.tidewater.api.disk.Sync;
 import org.tidewater.server.disk.HeldFiles;
 
 /** The thread that writes, syncs and deletes a keeper's files, behind its {@link AheadLog}. */
@@ -45,16 +49,24 @@ final class Scribe implements Closeable {
 
   private static final long LEAST_FREE_BYTES = 256 << 20;
 
-  private sealed interface Task {
-    record Write(RecordFile file, long heapBytes) implements Task {}
+  /** Syncs that are made side by side share the disk's flushes. */
+  private static final int SYNCS_AT_ONCE = 16;
 
-    record Delete(RecordFile file) implements Task {}
+  private sealed interface Task {
+    Path ledger();
+
+    record Write(Path ledger, RecordFile file, long heapBytes) implements Task {}
+
+    record Delete(Path ledger, RecordFile file) implements Task {}
 
     record Fence(Path ledger, CompletableFuture<Void> passed) implements Task {}
   }
 
   private final Path folder;
   private final HeldFiles held;
+  private final Syncer syncer;
+  private final ExecutorService syncers =
+      Executors.newFixedThreadPool(SYNCS_AT_ONCE, Thread.ofPlatform().name("scribe").daemon().factory());
   private final long mostUnwrittenBytes;
   private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicLong unwrittenBytes = new AtomicLong();
@@ -68,11 +80,12 @@ final class Scribe implements Closeable {
   private volatile boolean diskFull;
   private volatile boolean closing;
 
-  Scribe(Path folder, HeldFiles held, long mostUnwrittenBytes, Consumer<Throwable> onHalt)
+  Scribe(Path folder, HeldFiles held, long mostUnwrittenBytes, Syncer syncer, Consumer<Throwable> onHalt)
       throws IOException {
     this.folder = folder;
     this.mostUnwrittenBytes = mostUnwrittenBytes;
     this.held = held;
+    this.syncer = syncer;
     checkFolder();
     Thread.ofPlatform().name("scribe").daemon().start(() -> run(onHalt));
   }
@@ -81,7 +94,7 @@ final class Scribe implements Closeable {
   void write(RecordFile file, int bytes) {
     long heapBytes = (long) bytes + RECORD_OVERHEAD_BYTES;
     long before = unwrittenBytes.getAndAdd(heapBytes);
-    tasks.add(new Task.Write(file, heapBytes));
+    tasks.add(new Task.Write(file.folder(), file, heapBytes));
     long roundBytes = stretch * ROUND_BYTES;
     if (before < roundBytes && before + heapBytes >= roundBytes) {
       wake.release();
@@ -89,7 +102,7 @@ final class Scribe implements Closeable {
   }
 
   void delete(RecordFile file) {
-    tasks.add(new Task.Delete(file));
+    tasks.add(new Task.Delete(file.folder(), file));
   }
 
   /** It completes once all is durable that has been appended in that folder. */
@@ -105,7 +118,7 @@ final class Scribe implements Closeable {
   }
 
   private void run(Consumer<Throwable> onHalt) {
-    try {
+    try (syncers) {
       while (!closing) {
         if (unwrittenBytes.get() < stretch * ROUND_BYTES) {
           var _ = wake.tryAcquire(stretch * ROUND_MILLIS, TimeUnit.MILLISECONDS);
@@ -133,62 +146,93 @@ final class Scribe implements Closeable {
     diskFull = folder.toFile().getUsableSpace() < LEAST_FREE_BYTES + mostUnwrittenBytes;
   }
 
-  private void doTasks() throws IOException {
-    Map<RecordFile, Integer> counts = new LinkedHashMap<>();
-    long heapBytes = 0;
-    for (int left = tasks.size(); left > 0; left--) {
+  private void doTasks() throws IOException, InterruptedException {
+    List<Task> left = new ArrayList<>();
+    List<Task.Fence> ofAll = new ArrayList<>();
+    for (int count = tasks.size(); count > 0; count--) {
       switch (tasks.remove()) {
-        case Task.Write write -> {
-          counts.merge(write.file(), 1, Integer::sum);
-          heapBytes += write.heapBytes();
-        }
-        case Task.Fence fence -> {
-          writeAll(counts);
-          syncAllIn(fence.ledger());
-          fence.passed().complete(null);
-        }
-        case Task.Delete(RecordFile file) -> {
-          writeAll(counts);
-          delete(file.path());
-        }
+        case Task.Fence fence when fence.ledger().equals(folder) -> ofAll.add(fence);
+        case Task task -> left.add(task);
       }
     }
-    stretch = Math.clamp(counts.size() / FILES_A_ROUND, 1, LONGEST_STRETCH);
+    stretch = 1;
+    while (!left.isEmpty()) {
+      left = doWave(left);
+    }
+    if (!ofAll.isEmpty()) {
+      sync(List.copyOf(unsynced));
+      ofAll.forEach(fence -> fence.passed().complete(null));
+    }
+  }
+
+  /**
+   * Takes every ledger as far as its first write that must follow a sync, so that all of them share
+   * that wait. After a crash each has several fences, and in turn those would take many seconds.
+   * Returns the tasks that are left.
+   */
+  private List<Task> doWave(List<Task> all) throws IOException, InterruptedException {
+    Map<RecordFile, Integer> counts = new LinkedHashMap<>();
+    long heapBytes = 0;
+    List<Task> afterSync = new ArrayList<>();
+    Set<Path> syncing = new HashSet<>();
+    Set<Path> stopped = new HashSet<>();
+    List<Task> left = new ArrayList<>();
+    for (Task task : all) {
+      if (stopped.contains(task.ledger())
+          || (task instanceof Task.Write && syncing.contains(task.ledger()))) {
+        stopped.add(task.ledger());
+        left.add(task);
+      } else if (task instanceof Task.Write write) {
+        counts.merge(write.file(), 1, Integer::sum);
+        heapBytes += write.heapBytes();
+      } else {
+        syncing.add(task.ledger());
+        afterSync.add(task);
+      }
+    }
+    stretch = Math.clamp(counts.size() / FILES_A_ROUND, stretch, LONGEST_STRETCH);
     writeAll(counts);
     unwrittenBytes.addAndGet(-heapBytes);
+    // What made a file needless is in its ledger's other files.
+    sync(unsynced.stream().filter(path -> syncing.contains(path) || syncing.contains(path.getParent())).toList());
+    for (Task task : afterSync) {
+      if (task instanceof Task.Fence fence) {
+        fence.passed().complete(null);
+      } else if (task instanceof Task.Delete(Path ledger, RecordFile file)) {
+        held.release(file.path(), () -> Files.delete(file.path()));
+        unsynced.add(ledger);
+      }
+    }
+    return left;
   }
 
   private void writeAll(Map<RecordFile, Integer> counts) throws IOException {
     for (Map.Entry<RecordFile, Integer> each : counts.entrySet()) {
       RecordFile file = each.getKey();
       if (file.isNew()) {
-        unsynced.add(requireNonNull(file.path().getParent()));
+        unsynced.add(file.folder());
       }
       held.check(file.path());
       file.write(each.getValue());
       held.hold(file.path());
       unsynced.add(file.path());
     }
-    counts.clear();
   }
 
-  /** What made the file needless is in its ledger's other files. */
-  private void delete(Path file) throws IOException {
-    Path ledger = requireNonNull(file.getParent());
-    unsynced.remove(file);
-    syncAllIn(ledger);
-    held.release(file, () -> Files.delete(file));
-    unsynced.add(ledger);
-  }
-
-  private void syncAllIn(Path ledger) throws IOException {
-    sync(unsynced.stream().filter(path -> path.startsWith(ledger)).toList());
-  }
-
-  private void sync(List<Path> paths) throws IOException {
+  private void sync(List<Path> paths) throws IOException, InterruptedException {
+    List<Future<Path>> syncs = new ArrayList<>();
     for (Path path : paths) {
-      Sync.one(path);
-      unsynced.remove(path);
+      syncs.add(syncers.submit(() -> {
+        syncer.sync(path);
+        return path;
+      }));
+    }
+    try {
+      for (Future<Path> sync : syncs) {
+        unsynced.remove(sync.get());
+      }
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
     }
   }
 

@@ -116,6 +116,60 @@ public final class Faults {
         () -> machine.setSyncMicros(machine.syncMicros() - extraMicros));
   }
 
+  /** Slows that part at each of these replicas, or at their keepers. */
+  public Fault slow(SlowPart part, int millis, List<SimulatedMachine> replicas) {
+    int micros = 1_000 * millis;
+    List<LedgerName> ledgers =
+        replicas.stream().map(one -> one.config().replicas().getFirst().name()).toList();
+    List<SimulatedMachine> rest = new ArrayList<>(cluster.machines());
+    rest.removeAll(replicas);
+    return switch (part) {
+      case KEEPERS_DISK ->
+          Fault.allOf(
+              ledgers.stream()
+                  .map(cluster::keeper)
+                  .distinct()
+                  .map(keeper -> ofKeepers().slowDisk(keeper, micros))
+                  .toList());
+      case KEEPERS_LINK -> slow(ofKeepers().wires(ledgers), List.of(), micros, 0);
+      case KEEPERS_THIN_LINK -> slow(ofKeepers().wires(ledgers), List.of(), 0, micros);
+      case DISK -> Fault.allOf(replicas.stream().map(one -> slowDisk(one, micros)).toList());
+      case PROCESSOR -> Fault.allOf(replicas.stream().map(one -> slowTurns(one, micros)).toList());
+      case LINK -> slow(bothWays(replicas, rest), replicas, micros, 0);
+      case THIN_LINK -> slow(bothWays(replicas, rest), replicas, 0, micros);
+      case UPLINK -> slow(uplinks(replicas), replicas, micros, 0);
+    };
+  }
+
+  private Fault slowTurns(SimulatedMachine machine, int extraMicros) {
+    machine.slowTurnsBy(extraMicros);
+    return open(FaultKind.SLOW_PROCESSOR, machine, () -> machine.slowTurnsBy(-extraMicros));
+  }
+
+  private Fault slow(
+      List<OneWayWire> wires, List<SimulatedMachine> victims, int micros, int microsAKibibyte) {
+    wires.forEach(wire -> wire.slowBy(micros, microsAKibibyte));
+    count(FaultKind.SLOW_LINK);
+    return track(
+        "links slower by %d us, and %d a KiB, at %s"
+            .formatted(micros, microsAKibibyte, victims.isEmpty() ? "keepers" : victims),
+        victims,
+        () -> wires.forEach(wire -> wire.slowBy(-micros, -microsAKibibyte)));
+  }
+
+  private List<OneWayWire> uplinks(List<SimulatedMachine> machines) {
+    return machines.stream()
+        .flatMap(one -> bothWays(List.of(one), outsiders(one, cluster.machines())).stream())
+        .distinct()
+        .toList();
+  }
+
+  private List<SimulatedMachine> outsiders(SimulatedMachine machine, List<SimulatedMachine> among) {
+    List<SimulatedMachine> others = new ArrayList<>(among);
+    machine.config().replicas().forEach(replica -> others.removeAll(cluster.group(replica.name())));
+    return others;
+  }
+
   public Fault corruptDisk(SimulatedMachine machine) {
     return damage(FaultKind.CORRUPT_DISK, machine, Drive::corrupt);
   }
@@ -150,8 +204,7 @@ public final class Faults {
   /** Parts a machine from those outsiders, in either direction or both, but not from its peers. */
   public Fault cutUplink(
       SimulatedMachine machine, List<SimulatedMachine> outsiders, boolean out, boolean in) {
-    List<SimulatedMachine> others = new ArrayList<>(outsiders);
-    machine.config().replicas().forEach(replica -> others.removeAll(cluster.group(replica.name())));
+    List<SimulatedMachine> others = outsiders(machine, outsiders);
     List<SimulatedMachine> victim = List.of(machine);
     List<OneWayWire> wires = new ArrayList<>(out ? wires(victim, others) : List.of());
     wires.addAll(in ? wires(others, victim) : List.of());

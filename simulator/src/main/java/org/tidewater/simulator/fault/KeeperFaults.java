@@ -42,6 +42,10 @@ public final class KeeperFaults {
     return track(FaultKind.KEEPER_FULL, keeper, keeper.vault().fill());
   }
 
+  public Fault slowDisk(KeeperMachine keeper, int extraMicros) {
+    return track(FaultKind.KEEPER_SLOW, keeper, keeper.vault().slow(extraMicros));
+  }
+
   /** Loses what a ledger sends its keeper, what it is answered, or both. */
   public Fault cut(LedgerName ledger, boolean out, boolean in) {
     List<OneWayWire> wires = wires(ledger, out, in);
@@ -102,6 +106,10 @@ public final class KeeperFaults {
   private Fault track(FaultKind kind, Object what, Runnable cure) {
     faults.count(kind);
     return faults.track(kind.label() + ": " + what, List.of(), cure);
+  }
+
+  List<OneWayWire> wires(List<LedgerName> ledgers) {
+    return ledgers.stream().flatMap(ledger -> wires(ledger, true, true).stream()).toList();
   }
 
   private List<OneWayWire> wires(LedgerName ledger, boolean out, boolean in) {

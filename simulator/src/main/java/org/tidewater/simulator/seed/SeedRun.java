@@ -107,6 +107,11 @@ public final class SeedRun {
       HandedOverNames handed = new HandedOverNames(names);
       counts = counts.plus(runApart(handed.simulation(), "handed-over names", handed::run));
     }
+    Dice slowness = dice.fork("slow parts");
+    if (aim.plays(Stage.SLOW_PARTS, slowness.percent(20))) {
+      SlowParts slow = new SlowParts(slowness);
+      counts = counts.plus(runApart(slow.simulation(), "slow parts", slow::run));
+    }
     Dice lateness = dice.fork("late copies");
     return aim.plays(Stage.LATE_COPIES, lateness.percent(40))
         ? counts.plus(sendLateCopies(lateness))

@@ -14,7 +14,8 @@ public enum Stage {
   LOST_BOOKS(Map.of()),
   DATED_TRADES(Map.of()),
   HANDED_OVER_NAMES(Map.of()),
-  LATE_COPIES(Map.of());
+  LATE_COPIES(Map.of()),
+  SLOW_PARTS(Map.of());
 
   @SuppressWarnings("ImmutableEnumChecker") // Map.of
   private final Map<Draw, Boolean> needs;
@@ -32,6 +33,7 @@ public enum Stage {
     return this == LOST_BOOKS
         || this == DATED_TRADES
         || this == HANDED_OVER_NAMES
-        || this == LATE_COPIES;
+        || this == LATE_COPIES
+        || this == SLOW_PARTS;
   }
 }

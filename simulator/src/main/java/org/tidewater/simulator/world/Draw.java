@@ -17,6 +17,8 @@ public enum Draw {
   TIGHT_LIMITS,
   KEEPERS,
   KEEPER_FAULTS,
+  /** The part that is slow is a keeper's disk. */
+  SLOW_KEEPER,
   DISASTERS,
   CHEATERS,
   /** Cheaters forge as often, and learn as many tickets and secrets, as they ever do. */

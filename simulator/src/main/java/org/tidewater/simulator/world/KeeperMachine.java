@@ -53,7 +53,7 @@ public final class KeeperMachine {
   public void stop() {
     if (keeper != null) {
       keeper.stop();
-      vault.sync();
+      vault.close();
     }
     keeper = null;
   }

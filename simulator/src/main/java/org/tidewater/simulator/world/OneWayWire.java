@@ -13,6 +13,9 @@ public final class OneWayWire {
   /** Of lost packets, so many tell the receiver that a sender which lives has hung up. */
   private static final int FALSE_HANG_UP_PERCENT = 5;
 
+  /** A sender drops what would queue for longer, as when it gives a connection up. */
+  private static final int LONGEST_QUEUE_MICROS = 10_000_000;
+
   private final Scheduler timeline;
   private final Dice dice;
   private final Consumer<byte[]> receiver;
@@ -23,6 +26,9 @@ public final class OneWayWire {
   private WireConditions weather = WireConditions.CLEAR;
   private int latencyMicros;
   private int jitterMicros;
+  private int extraMicros;
+  private long microsAKibibyte;
+  private long queuedUntilMicros;
   private int cuts;
   private int clogs;
   private long lastArrivalMicros;
@@ -66,6 +72,12 @@ public final class OneWayWire {
     this.jitterMicros = jitterMicros;
   }
 
+  /** Delays every packet, and makes each wait for the bytes ahead. Negative times undo that. */
+  public void slowBy(int micros, int moreMicrosAKibibyte) {
+    extraMicros += micros;
+    microsAKibibyte += moreMicrosAKibibyte;
+  }
+
   public void setWeather(WireConditions weather) {
     this.weather = weather;
   }
@@ -87,7 +99,15 @@ public final class OneWayWire {
       }
       return;
     }
-    long arrival = departureMicros + latencyMicros + dice.between(0, jitterMicros);
+    long leavesMicros = departureMicros;
+    if (microsAKibibyte > 0) {
+      if (queuedUntilMicros > departureMicros + LONGEST_QUEUE_MICROS) {
+        return;
+      }
+      leavesMicros = Math.max(leavesMicros, queuedUntilMicros) + packet.length * microsAKibibyte / 1_024;
+      queuedUntilMicros = leavesMicros;
+    }
+    long arrival = leavesMicros + extraMicros + latencyMicros + dice.between(0, jitterMicros);
     lastArrivalMicros = Math.max(lastArrivalMicros, arrival);
     boolean late = dice.percent(weather.delayPercent());
     timeline.at(lastArrivalMicros + (late ? delayMicros() : 0), () -> arrive(packet));

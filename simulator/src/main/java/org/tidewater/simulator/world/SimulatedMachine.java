@@ -45,6 +45,7 @@ public final class SimulatedMachine {
   private int starts;
   private int pauses;
   private int syncMicros;
+  private int extraTurnMicros;
   private long clockErrorMillis;
   private long driftMillis;
   private int operationsLeft;
@@ -220,6 +221,15 @@ public final class SimulatedMachine {
   /** At zero, the machine takes no time for anything. */
   public void setSyncMicros(int syncMicros) {
     this.syncMicros = syncMicros;
+  }
+
+  /** As when other work takes its processors. A negative time undoes that. */
+  public void slowTurnsBy(int micros) {
+    extraTurnMicros += micros;
+  }
+
+  int extraTurnMicros() {
+    return extraTurnMicros;
   }
 
   public Optional<Host> host() {

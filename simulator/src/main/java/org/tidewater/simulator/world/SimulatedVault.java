@@ -12,7 +12,7 @@ import org.tidewater.replica.port.Vault;
 
 /**
  * A keeper's storage. It writes a second behind, and a crash takes any part of that from each file.
- * Its notes take no time to sync.
+ * Its notes take no time to sync unless it is slow. A crash then takes those that were waiting.
  */
 public final class SimulatedVault implements Vault {
   private static final long SYNC_MICROS = 1_000_000;
@@ -22,6 +22,12 @@ public final class SimulatedVault implements Vault {
     int durable;
   }
 
+  private sealed interface Waiting {
+    record Note(LedgerName ledger, byte[] record, int needed) implements Waiting {}
+
+    record Answer(Runnable done) implements Waiting {}
+  }
+
   private final Scheduler timeline;
   private final Dice dice;
   private final Map<LedgerName, Map<String, Records>> ledgers = new TreeMap<>();
@@ -29,6 +35,13 @@ public final class SimulatedVault implements Vault {
   private final Map<LedgerName, Integer> neededNotes = new TreeMap<>();
   private long syncedMicros;
   private int fillings;
+  private int syncMicros;
+
+  /** The notes that no finished sync has, oldest first, and the answers that wait among them. */
+  private final List<Waiting> waiting = new ArrayList<>();
+
+  private boolean syncing;
+  private int lives;
 
   SimulatedVault(Scheduler timeline, Dice dice) {
     this.timeline = timeline;
@@ -72,9 +85,51 @@ public final class SimulatedVault implements Vault {
   }
 
   @Override
+  public boolean isFencing(LedgerName ledger) {
+    return false;
+  }
+
+  @Override
   public void note(LedgerName ledger, byte[] record, int needed) {
-    notesOf(ledger).add(record);
-    neededNotes.put(ledger, needed);
+    waiting.add(new Waiting.Note(ledger, record, needed));
+    beginSync();
+  }
+
+  /** One sync takes all that was waiting when it began. */
+  private void beginSync() {
+    if (syncing || waiting.isEmpty()) {
+      return;
+    }
+    int count = waiting.size();
+    int life = lives;
+    syncing = true;
+    if (syncMicros == 0) {
+      endSync(count);
+    } else {
+      timeline.at(
+          timeline.micros() + syncMicros,
+          () -> {
+            if (life == lives) {
+              endSync(count);
+            }
+          });
+    }
+  }
+
+  private void endSync(int count) {
+    for (int done = 0;
+        !waiting.isEmpty() && (done < count || waiting.getFirst() instanceof Waiting.Answer);
+        done++) {
+      switch (waiting.removeFirst()) {
+        case Waiting.Note note -> {
+          notesOf(note.ledger()).add(note.record());
+          neededNotes.put(note.ledger(), note.needed());
+        }
+        case Waiting.Answer answer -> answer.done().run();
+      }
+    }
+    syncing = false;
+    beginSync();
   }
 
   @Override
@@ -88,7 +143,11 @@ public final class SimulatedVault implements Vault {
 
   @Override
   public void whenDurable(List<LedgerName> asking, Runnable done) {
-    done.run();
+    if (syncing) {
+      waiting.add(new Waiting.Answer(done));
+    } else {
+      done.run();
+    }
   }
 
   @Override
@@ -108,7 +167,21 @@ public final class SimulatedVault implements Vault {
     return () -> fillings--;
   }
 
-  void sync() {
+  /** Each sync of its notes takes so much longer, until that is undone. */
+  public Runnable slow(int extraMicros) {
+    syncMicros += extraMicros;
+    return () -> syncMicros -= extraMicros;
+  }
+
+  /** Makes everything durable, and answers nobody. */
+  void close() {
+    waiting.removeIf(Waiting.Answer.class::isInstance);
+    lives++;
+    endSync(waiting.size());
+    sync();
+  }
+
+  private void sync() {
     syncedMicros = timeline.micros();
     neededNotes.forEach(
         (ledger, needed) -> notesOf(ledger).subList(0, notesOf(ledger).size() - needed).clear());
@@ -116,6 +189,9 @@ public final class SimulatedVault implements Vault {
   }
 
   void crash() {
+    waiting.clear();
+    syncing = false;
+    lives++;
     for (Records file : allFiles().toList()) {
       file.all.subList(dice.between(file.durable, file.all.size()), file.all.size()).clear();
     }

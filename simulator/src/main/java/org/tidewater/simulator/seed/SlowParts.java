@@ -1,0 +1,107 @@
+package org.tidewater.simulator.seed;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.tidewater.network.topology.LedgerKind;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.simulator.Simulation;
+import org.tidewater.simulator.client.Deal;
+import org.tidewater.simulator.fault.SlowPart;
+import org.tidewater.simulator.layout.Cluster;
+import org.tidewater.simulator.layout.TopologyBuilder;
+import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Draw;
+import org.tidewater.simulator.world.SimulatedMachine;
+import org.tidewater.simulator.world.Violation.Promise;
+
+/**
+ * One part of one ledger, or of every ledger, is slow under a steady load. It is never more than a
+ * keeper or one replica, so every trade must settle, and soon. It has a network of its own, since a
+ * queue takes longer to grow than the other stages last.
+ */
+public final class SlowParts {
+  /** Half of the nearest deadline that a ledger takes. */
+  public static final int LONGEST_WAIT_MILLIS = 5_000;
+
+  private static final int GAP_MILLIS = 50;
+  private static final int SLOW_MILLIS = 10_000;
+  private static final int COVERING_MILLIS = 3_000;
+  private static final long PLENTY = 1_000_000;
+
+  private final Simulation simulation;
+  private final Cluster cluster;
+  private final Dice dice;
+  private final List<LedgerName> parties;
+  private final List<Deal> trades = new ArrayList<>();
+
+  SlowParts(Dice dice) {
+    this(
+        new Simulation(
+            RandomNetworks.drawUnpacked(dice.fork("shape")).kept(dice.nextBoolean()),
+            dice.nextLong()),
+        dice);
+  }
+
+  /** The network must have keepers, and no two ledgers on one machine. */
+  public SlowParts(Simulation simulation, Dice dice) {
+    this.simulation = simulation;
+    this.cluster = simulation.cluster();
+    this.dice = dice;
+    this.parties = cluster.topology().names(LedgerKind.INSTITUTION);
+  }
+
+  Simulation simulation() {
+    return simulation;
+  }
+
+  void run() {
+    List<LedgerName> all = List.copyOf(cluster.topology().names());
+    run(
+        dice.unless(Draw.SLOW_KEEPER, SlowPart.KEEPERS_DISK, dice.pick(List.of(SlowPart.values()))),
+        (int) dice.anyScale(10, 1_000),
+        dice.nextBoolean() ? all : List.of(dice.pick(all)),
+        dice.percent(70));
+  }
+
+  /** Returns every trade's wait in milliseconds, in the order in which they were instructed. */
+  public List<Long> run(SlowPart part, int millis, List<LedgerName> ledgers, boolean atLeaders) {
+    simulation.boot();
+    for (LedgerName party : parties) {
+      simulation.fund(party.value(), TopologyBuilder.SHARES, PLENTY);
+      simulation.fund(party.value(), TopologyBuilder.CASH, PLENTY);
+    }
+    simulation.runFor(COVERING_MILLIS);
+    simulation.oracle().demandDeadlines();
+    tradeFor(dice.nextInt(500));
+    simulation.faults().slow(part, millis, ledgers.stream().map(it -> at(it, atLeaders)).toList());
+    tradeFor(SLOW_MILLIS);
+    simulation.runUntil("the trades are over", () -> trades.stream().allMatch(Deal::isOver));
+    List<Long> waits = trades.stream().map(this::judge).toList();
+    simulation.finish();
+    return waits;
+  }
+
+  private SimulatedMachine at(LedgerName ledger, boolean leader) {
+    return leader
+        ? simulation.leader(ledger.value())
+        : dice.pick(simulation.followers(ledger.value()));
+  }
+
+  private void tradeFor(int millis) {
+    for (int elapsed = 0; elapsed < millis; elapsed += GAP_MILLIS) {
+      List<LedgerName> pair = dice.shuffled(parties);
+      trades.add(simulation.trade(pair.getFirst().value(), pair.getLast().value(), 1, 1));
+      simulation.runFor(GAP_MILLIS);
+    }
+  }
+
+  private long judge(Deal trade) {
+    simulation.oracle().demandSettled(trade);
+    long toldMicros = Math.max(trade.maker().toldMicros(), trade.taker().toldMicros());
+    long waitMillis = (toldMicros - trade.taker().sentMicros()) / 1_000;
+    if (waitMillis > LONGEST_WAIT_MILLIS) {
+      throw Promise.PROGRESS.broken(trade + " waited " + waitMillis + " ms for a slow minority");
+    }
+    return waitMillis;
+  }
+}
