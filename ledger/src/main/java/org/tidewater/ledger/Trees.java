@@ -337,6 +337,7 @@ final class Trees implements Recovery.Children {
                 () -> venue.freeze(relay(tree).records().freeze()),
                 in -> wake(tree).restore(in))));
     relays.forEach((tree, relay) -> sections.add(relay.marks(tag(tree, "marks"))));
+    relays.forEach((tree, relay) -> sections.add(relay.owedRefusals(tag(tree, "refusals"))));
     venues.values().forEach(venue -> sections.addAll(venue.marks()));
     return sections;
   }

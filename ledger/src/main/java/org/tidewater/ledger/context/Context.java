@@ -21,6 +21,9 @@ import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.Loss;
 import org.tidewater.protocol.ladder.Ladder;
+import java.util.Collection;
+import org.tidewater.protocol.value.LedgerName;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Hasher;
 
 /** The surroundings of one command. */
@@ -58,6 +61,8 @@ public final class Context {
 
   /** Not stored: it follows from the state of recovery. */
   private final CheckedNumber awaitingParent = new CheckedNumber();
+
+  private List<LedgerName> unheard = List.of();
 
   public Context(LedgerConfig config, Salt salt) {
     this.salt = salt;
@@ -280,8 +285,14 @@ public final class Context {
         () -> totalsRule = new TotalsRule(required, now.next()));
   }
 
-  public void setAwaitingParent(boolean awaitingParent) {
-    this.awaitingParent.set(awaitingParent);
+  /** The parents that have yet to show, after a restart, that these books are not old. */
+  public void setUnheard(Collection<LedgerName> parents) {
+    unheard = List.copyOf(parents);
+    awaitingParent.set(!parents.isEmpty());
+  }
+
+  public boolean isUnheard(@Nullable LedgerName parent) {
+    return awaitingParent.isSet() && parent != null && unheard.contains(parent);
   }
 
   /** Rule 12: a ledger whose books differ from its parent's, or may, takes no new work. */

@@ -349,7 +349,7 @@ public final class Recovery {
   }
 
   private void followParents() {
-    context.setAwaitingParent(awaitsParent());
+    context.setUnheard(unheard.keySet());
     unprovedMillis = isServing() && !awaitsParent() ? 0 : unprovedMillis;
     forgetStaleCount();
   }
@@ -437,7 +437,7 @@ public final class Recovery {
     unheard.clear();
     unwitnessed.clear();
     disputed.clear();
-    context.setAwaitingParent(false);
+    context.setUnheard(unheard.keySet());
   }
 
   public void endRebuild() {
@@ -503,6 +503,6 @@ public final class Recovery {
     restoredMillis = stored.restoredMillis();
     unprovedMillis = stored.unprovedMillis();
     countedFunds = stored.countedFunds();
-    context.setAwaitingParent(awaitsParent());
+    context.setUnheard(unheard.keySet());
   }
 }

@@ -212,7 +212,7 @@ public final class Rebuild {
     // A parent that was lost too may have been answered without this child.
     boolean isLate =
         witness.isChild
-            && !looseEnds.toldOfLack.isEmpty()
+            && mayHaveAnsweredAbove()
             && (!waitsForChildren || recovery.isExcused(witness.name()));
     if (isRebuilding() && !isLate) {
       witness.end = end;
@@ -222,6 +222,13 @@ public final class Rebuild {
     if (!isRebuilding()) {
       looseEnds.hearLate(witness);
     }
+  }
+
+  /** That parent cannot place a leg of which only the missing child knew, so it must be sought. */
+  private boolean mayHaveAnsweredAbove() {
+    return context.config().role().isRoot()
+        ? !looseEnds.toldOfLack.isEmpty()
+        : witnesses.all().stream().anyMatch(one -> !one.isChild && one.link.cutBy() != 0);
   }
 
   public Recollection recollection() {

@@ -221,10 +221,12 @@ public final class Searches {
     return true;
   }
 
-  /** The parent has handed this leg down, and it is in suspense. Says whether it was sought. */
+  /** The parent has handed this leg down. Says whether it was sought. */
   boolean found(Settlement leg) {
     boolean wasSought = open.containsKey(leg.attempt().hash());
     noteStray(leg, HolderCode.UNKNOWN);
+    // It may have gone straight to the child that awaited it.
+    strays.removeIfPlaced(leg);
     heardOf(leg.attempt().hash(), seek -> isLike(leg, seek));
     HashLock offer = offers.get(suspense.marks().markIn(leg).version());
     if (offer != null) {

@@ -25,6 +25,7 @@ final class Ascent {
   private final Holders holders;
   private final Allowances allowances;
   private final BiConsumer<MessageView, OpenRecord> venue;
+  private final OwedRefusals owed;
   final TidyingPace withdrawing = new TidyingPace();
   private final RecentPeak claimLateness = new RecentPeak();
 
@@ -36,6 +37,7 @@ final class Ascent {
       Records records,
       Holders holders,
       Allowances allowances,
+      OwedRefusals owed,
       BiConsumer<MessageView, OpenRecord> venue) {
     this.context = context;
     this.tree = tree;
@@ -44,6 +46,7 @@ final class Ascent {
     this.records = records;
     this.holders = holders;
     this.allowances = allowances;
+    this.owed = owed;
     this.venue = venue;
   }
 
@@ -113,7 +116,7 @@ final class Ascent {
   private void refuse(Holder holder, @Nullable OpenRecord first, Message.Down refusal) {
     if (first != null && first.isHeldBy(holder)) {
       context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
-    } else {
+    } else if (!(holder instanceof Child child && owed.holdsBack(child.link, refusal))) {
       holders.tell(holder, refusal);
     }
   }

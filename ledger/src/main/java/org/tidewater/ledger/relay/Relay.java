@@ -49,6 +49,7 @@ public final class Relay {
   private final Records records;
   private final Allowances allowances;
   private final Bookkeeper bookkeeper;
+  private final OwedRefusals owed;
   private final Ascent ascent;
   private final Descent descent;
 
@@ -71,7 +72,8 @@ public final class Relay {
     this.records = new Records(context.salt(), gate, children);
     this.bookkeeper = new Bookkeeper(context, book, gate);
     this.allowances = new Allowances(context, tree, depth, children.all(), records);
-    this.ascent = new Ascent(context, tree, book, gate, records, holders, allowances, venue);
+    this.owed = new OwedRefusals(context, links, parent);
+    this.ascent = new Ascent(context, tree, book, gate, records, holders, allowances, owed, venue);
     this.descent =
         new Descent(context, tree, book, gate, records, holders, allowances, bookkeeper, ascent);
     branch.children().forEach(child -> addChild(links.get(child)));
@@ -140,11 +142,12 @@ public final class Relay {
   }
 
   public void runTimers() {
+    owed.runTimers();
     ascent.runTimers();
   }
 
   public long nextTimerMillis() {
-    return ascent.nextTimerMillis();
+    return Math.min(owed.nextTimerMillis(), ascent.nextTimerMillis());
   }
 
   /** Whether this ledger's own EXPECTs are too many to withdraw all at once. */
@@ -212,7 +215,7 @@ public final class Relay {
   }
 
   public long heapBytes() {
-    return (long) Memory.RECORD_BYTES * (records.expectCount() + records.lockCount());
+    return (long) Memory.RECORD_BYTES * (records.expectCount() + records.lockCount()) + owed.heapBytes();
   }
 
   public int lockCount() {
@@ -259,6 +262,10 @@ public final class Relay {
   /** It is restored after the relay itself. */
   public Section marks(String tag) {
     return new Section(tag, records::storedMarks, records::restoreMarks);
+  }
+
+  public Section owedRefusals(String tag) {
+    return Section.flat(tag, owed::write, owed::restore);
   }
 
   public void restore(ByteReader in, LongFunction<Holder> owners) {
