@@ -93,7 +93,9 @@ A tester ran 336 instructions of 14 kinds across losses of up to five ledgers, e
 |---|---|
 | A fresh statement lacked a free delivery that was in suspense | To save summing, it asked only about cash. It now asks about the assets that it reads, and sums nothing more |
 | `lost` failed while any cash was in suspense | The same question ignored `as_it_stands` |
-| The file of lost work instructed, unheld, a sale that the backup had on hold | An outcome kept no hold. A `lost` one now does, in a spare bit. A changed priority is still not kept |
+| The file of lost work instructed, unheld, a sale that the backup had on hold | An outcome kept no hold. A `lost` one now does, and its last priority too |
+| The file had, under its old terms, an instruction whose amendment had settled. The operator had allocated the legs | A look-up of a lost instruction now asks whether its reference has left a mark, and the row is held. That is asked at the read, since legs can arrive after the outcome |
+| A reference such as `=1` came back with its guard | The reader takes guards off only in files that were written here, and knew those by `amendment`. The file now has a 0 there. To take them off every file would book a user's `'=1` twice across an upgrade |
 | After a second loss, the file repeated the first one's rows | Those that were sent anew are left out, and the others are held. To leave all out would empty the file when one loss follows another before the desks have acted |
 
 ## Wrong guesses

@@ -15,4 +15,4 @@ The books keep only the latest `Loss`, and `Loss.next` replaces its span.
 
 ## Fix
 
-None yet. The earlier start could be kept until the alarms are cleared. There is no test.
+The books already kept every lost span, for statements. `Loss` in the API now lists the earlier ones, and `next-step` and `lost` name them all. To widen the latest span would have hidden from `lost` which rows an earlier loss had ended. To forget a span when the alarms are cleared would have failed an operator who clears them before resuming. `LostDeskTest` has the case.

@@ -14,11 +14,6 @@ Asked from another terminal, `next-step` says `recover --accept-local-loss --reb
 Read, and not run. `LocalNetwork.awaitReady` waits five minutes for a leader, and replicas that know their disks are old elect none. `up` holds the folder's lock meanwhile, which `recover` needs.
 If no process was running before, `up` stops them all again when it fails or is interrupted, so `next-step` then says `up` again.
 
-## What to do
-
-If other ledgers were running before, interrupt `up` and follow `next-step`. That was seen to work.
-Otherwise leave `up` running, and give each replica `vouch --accept-local-loss`, which is what `recover` would send and takes no lock. That was not tried.
-
 ## Fix
 
-None yet. `up` should leave the processes running and name `next-step`, once every replica of a ledger says `disks_old`. There is no test.
+Once every replica of a ledger says `disks_old`, `up` fails, leaves the processes running and names `next-step`. `UpAndDownTest` has the case.

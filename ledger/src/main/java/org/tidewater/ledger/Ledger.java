@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.posting.LostSpans;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -209,6 +210,11 @@ public final class Ledger implements StateMachine {
   }
 
   @Override
+  public LostSpans lostSpans() {
+    return parts.journal.lostSpans();
+  }
+
+  @Override
   public OldInstructions oldInstructions() {
     return parts.reception.lostWork().count();
   }
@@ -406,6 +412,9 @@ public final class Ledger implements StateMachine {
   }
 
   private Instruction explain(ClientId client, Instruction whole, Subtree viewer) {
+    if (whole.asLost() != null && parts.reception.lostWork().hasSettled(client, whole.reference())) {
+      return whole.settledOtherwise();
+    }
     return shortfalls().explain(parts.reception.withNearMiss(client, whole, viewer));
   }
 

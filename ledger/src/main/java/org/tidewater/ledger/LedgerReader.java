@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.posting.LostSpans;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -125,6 +126,9 @@ public interface LedgerReader {
   Recovery recovery();
 
   Loss loss();
+
+  /** Of every loss that these books have been through. */
+  LostSpans lostSpans();
 
   OldInstructions oldInstructions();
 

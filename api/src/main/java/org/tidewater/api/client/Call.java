@@ -216,13 +216,11 @@ final class Call<T> implements Exchange {
     }
   }
 
-  /** A rate limit may span all addresses, but an outage says nothing of those not yet tried. */
   private long waitAskedBy(ReplyBuffer gateway) {
-    boolean waits =
-        gateway.headers().contains(HttpHeaderNames.RETRY_AFTER)
-            && (gateway.status().equals(HttpResponseStatus.TOO_MANY_REQUESTS)
-                || !session.hasMoreReplicasThan(++gatewayDelays));
-    if (!waits) {
+    if (gateway.headers().contains(HttpHeaderNames.RETRY_AFTER)) {
+      gatewayDelays++;
+    }
+    if (!gateway.asksToWait(!session.hasMoreReplicasThan(gatewayDelays))) {
       return 0;
     }
     gatewayDelays = 0;

@@ -61,6 +61,12 @@ final class ReplyBuffer {
     return head.headers();
   }
 
+  /** A rate limit may span all addresses, but an outage says nothing of those not yet tried. */
+  boolean asksToWait(boolean wereAllTried) {
+    return headers().contains(HttpHeaderNames.RETRY_AFTER)
+        && (wereAllTried || status().equals(HttpResponseStatus.TOO_MANY_REQUESTS));
+  }
+
   /** A second at least. A gateway may give a date, which is by its own clock. */
   long retryAfterMillis() {
     long nowMillis = time(HttpHeaderNames.DATE).orElseGet(System::currentTimeMillis);

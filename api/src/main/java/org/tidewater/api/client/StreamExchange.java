@@ -1,5 +1,6 @@
 package org.tidewater.api.client;
 
+import java.io.IOException;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
@@ -18,6 +19,11 @@ abstract class StreamExchange implements Exchange {
   abstract void onFinished();
 
   abstract void onRefused(ApiError error);
+
+  /** The reply is a gateway's own. */
+  void onForeign(ReplyBuffer gateway, IOException cause) {
+    onLost(cause, true);
+  }
 
   @Override
   public final void onHead(HttpResponse head) {
@@ -48,7 +54,7 @@ abstract class StreamExchange implements Exchange {
     try {
       error = refusal.error();
     } catch (RuntimeException e) {
-      onLost(refusal.foreign(e), true);
+      onForeign(refusal, refusal.foreign(e));
       return;
     }
     onRefused(error);

@@ -193,7 +193,17 @@ public final class Subscription implements AutoCloseable {
     }
 
     @Override
+    void onForeign(ReplyBuffer gateway, IOException cause) {
+      boolean wereAllTried = !session.hasMoreReplicasThan(failedAttempts + 1);
+      lose(cause, gateway.asksToWait(wereAllTried) ? gateway.retryAfterMillis() : 0);
+    }
+
+    @Override
     public void onLost(Throwable cause, boolean sent) {
+      lose(cause, 0);
+    }
+
+    private void lose(Throwable cause, long leastWaitMillis) {
       if (this == former) {
         dropFormer();
       }
@@ -203,7 +213,7 @@ public final class Subscription implements AutoCloseable {
       drop();
       session.failed(replica);
       if (session.options().retries()) {
-        session.later(Subscription.this::open, session.backoffMillis(++failedAttempts));
+        session.later(Subscription.this::open, Math.max(leastWaitMillis, session.backoffMillis(++failedAttempts)));
       } else {
         fail(new ApiException(ErrorCode.UNAVAILABLE, null, String.valueOf(cause.getMessage())));
       }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param held true from a hold on, though an attempt that already holds a lock may still settle.
  *     Once it has its outcome, true only if it was on hold when it was lost
  * @param holdRevision while it is open: rises with each hold and release
- * @param priority as it is now; absent, as is {@code waiting}, once it has its outcome
+ * @param priority as it is now, or was when it was lost; absent after any other outcome
  * @param priorityRevision while it is open: rises with each change of priority
  * @param ticket for a trade's seller and a transfer's receiver
  * @param settlesFrom the later of its own settlement date and its ticket's, if either has one
@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param matching only for a trade by name, as are the next three
  * @param matchedAmount once it is matched, the cash that settles, which is the seller's figure
  * @param nearMiss in a look-up or a listing, if it is unmatched and an allegement comes near it
+ * @param settledOtherwise in a look-up of one that is lost, true if an amendment of it has settled
  */
 public record InstructionState(
     String reference,
@@ -50,7 +51,8 @@ public record InstructionState(
     @Nullable String matchedAmount,
     @Nullable Boolean counterpartyCancelRequested,
     @Nullable NearMiss nearMiss,
-    @Nullable BusinessDay businessDay) {
+    @Nullable BusinessDay businessDay,
+    @Nullable Boolean settledOtherwise) {
 
   /**
    * Its terms as their next amendment, with the priority and the hold that it has now. A wait for a
@@ -105,6 +107,7 @@ public record InstructionState(
         matchedAmount,
         counterpartyCancelRequested,
         nearMiss,
-        businessDay);
+        businessDay,
+        settledOtherwise);
   }
 }

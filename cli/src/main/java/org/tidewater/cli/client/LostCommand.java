@@ -1,5 +1,7 @@
 package org.tidewater.cli.client;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -32,6 +34,7 @@ import picocli.CommandLine.Option;
     })
 public final class LostCommand extends LedgerCommand {
   private static final List<String> HEADINGS = List.of("REFERENCE", "COUNTERPARTY", "TERMS");
+  private static final int LOOK_UPS_AT_ONCE = 64;
 
   @Option(
       names = "--out",
@@ -73,7 +76,7 @@ public final class LostCommand extends LedgerCommand {
     } else {
       print(lost, DocumentText.table(HEADINGS, lost.stream().map(LostCommand::row).toList(), 3));
     }
-    note("What you sent from %s to %s may be missing here.".formatted(loss.from(), loss.until()));
+    note("This may lack what you sent " + loss.describeSpans() + ".");
     if (undecided > 0) {
       note(
           undecided
@@ -114,7 +117,17 @@ public final class LostCommand extends LedgerCommand {
     // What an earlier loss ended, and was instructed anew, must not come back beside its successor.
     lost.removeIf(state ->
         LostRows.isFromEarlierLoss(state, loss) && seen.contains(LostRows.anew(state.reference())));
-    return lost.reversed();
+    // Only a look-up says whether an amendment has settled.
+    return lost.reversed().stream()
+        .gather(Gatherers.windowFixed(LOOK_UPS_AT_ONCE))
+        .flatMap(some -> some.stream().map(state -> lookUp(client, state)).toList().stream())
+        .map(CompletableFuture::join)
+        .filter(state -> state.status() == InstructionStatus.LOST)
+        .toList();
+  }
+
+  private static CompletableFuture<InstructionState> lookUp(LedgerClient client, InstructionState state) {
+    return client.desk().of(state.client()).lookUp(state.reference(), Consistency.AS_IT_STANDS);
   }
 
   private static long undecided(LedgerClient client, String whose) throws IOException {
@@ -136,6 +149,7 @@ public final class LostCommand extends LedgerCommand {
         : List.of(
             state.reference(),
             requireNonNullElse(terms.counterparty(), ""),
-            DocumentText.legs(terms));
+            DocumentText.legs(terms)
+                + (state.settledOtherwise() == null ? "" : " (an amendment of it has settled)"));
   }
 }

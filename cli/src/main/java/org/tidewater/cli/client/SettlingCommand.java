@@ -38,7 +38,8 @@ abstract class SettlingCommand extends InstructingCommand {
       description = "Waits for the outcome, and fails unless it is settled.")
   private boolean waits;
 
-  private boolean countsFromNow;
+  /** The last one that was counted from now. A claim needs it, so the user is told. */
+  private volatile @Nullable String drawnDeadline;
 
   /** The fields that the command has no option for, because it spells them in its own way. */
   abstract Set<InstructionField> ownFields();
@@ -115,10 +116,14 @@ abstract class SettlingCommand extends InstructingCommand {
   private Receipt send(LedgerClient client, Function<String, InstructionRequest> withDeadline) {
     Supplier<String> first = deadline(client, withDeadline);
     try {
-      return report(client.instructAfresh(() -> withDeadline.apply(first.get())));
+      Receipt receipt = report(client.instructAfresh(() -> withDeadline.apply(first.get())));
+      if (drawnDeadline != null) {
+        note("Its deadline is " + drawnDeadline);
+      }
+      return receipt;
     } catch (CompletionException e) {
       ApiError error = ApiException.errorOf(e);
-      if (!countsFromNow || error == null || error.code() != ErrorCode.REFERENCE_CONFLICT) {
+      if (drawnDeadline == null || error == null || error.code() != ErrorCode.REFERENCE_CONFLICT) {
         throw e;
       }
       return report(sendStored(client, withDeadline));
@@ -194,8 +199,11 @@ abstract class SettlingCommand extends InstructingCommand {
           "this reference was first sent with another term; to send it unchanged, "
               + (first == null ? "leave out --deadline" : "give --deadline " + first));
     }
-    countsFromNow = true;
-    return () -> term.from(Instant.now()).toString();
+    return () -> {
+      String deadline = term.from(Instant.now()).toString();
+      drawnDeadline = deadline;
+      return deadline;
+    };
   }
 
   /** Its reference is in use, so it cannot be taken for new. */

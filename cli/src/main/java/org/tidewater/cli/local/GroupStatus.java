@@ -29,6 +29,15 @@ public record GroupStatus(int replicas, List<LedgerStatus> answers) {
     return leader().isPresent() && caughtUp() > replicas / 2;
   }
 
+  /** Whether every replica knows its disk to be old. They elect nobody until an operator acts. */
+  public boolean isHalted() {
+    return answers.size() == replicas && answers.stream().allMatch(GroupStatus::hasOldDisk);
+  }
+
+  public static boolean hasOldDisk(LedgerStatus replica) {
+    return replica.keeper() != null && "disks_old".equals(replica.keeper().obstacle());
+  }
+
   /** Whether there is a leader, and no replica counts as failed. */
   public boolean isWhole() {
     return leader().isPresent() && caughtUp() == replicas;

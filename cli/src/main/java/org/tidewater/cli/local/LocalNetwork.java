@@ -1,5 +1,6 @@
 package org.tidewater.cli.local;
 
+import java.io.Serial;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -43,6 +44,15 @@ import org.tidewater.server.node.SelfWarming;
  * is closed or this JVM ends, in whatever way, unless it is {@linkplain #detach detached}.
  */
 public final class LocalNetwork implements AutoCloseable {
+  /** A ledger will not be ready until its operator acts. */
+  public static final class Halted extends IOException {
+    @Serial private static final long serialVersionUID = 1;
+
+    private Halted(LedgerName ledger) {
+      super(ledger + " is halted, since every disk lacks work that it once held; run next-step --ledger " + ledger);
+    }
+  }
+
   /** For a whole network, or one machine's part of it. */
   public static final Duration START_TIMEOUT = Duration.ofMinutes(5);
 
@@ -141,11 +151,11 @@ public final class LocalNetwork implements AutoCloseable {
 
   /**
    * Starts each process that is not running, and waits until all are {@linkplain #awaitReady
-   * ready}.
+   * ready}. Fails at once if a ledger is {@link Halted}.
    */
   public void startAndAwait(Consumer<String> progress) throws IOException, InterruptedException {
     start();
-    awaitReady(START_TIMEOUT, progress);
+    awaitReady(START_TIMEOUT, progress, /* endsAtHalt= */ true);
   }
 
   /**
@@ -153,6 +163,11 @@ public final class LocalNetwork implements AutoCloseable {
    * process has ended by itself.
    */
   public void awaitReady(Duration timeout, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    awaitReady(timeout, progress, /* endsAtHalt= */ false);
+  }
+
+  private void awaitReady(Duration timeout, Consumer<String> progress, boolean endsAtHalt)
       throws IOException, InterruptedException {
     Instant end = Instant.now().plus(timeout);
     Instant nextReport = Instant.now().plus(PROGRESS_EVERY);
@@ -163,6 +178,11 @@ public final class LocalNetwork implements AutoCloseable {
       waiting.removeIf(ledger -> Objects.requireNonNull(groups.get(ledger)).isWhole());
       if (waiting.isEmpty()) {
         return;
+      }
+      for (LedgerName ledger : waiting) {
+        if (endsAtHalt && requireNonNull(groups.get(ledger)).isHalted()) {
+          throw new Halted(ledger);
+        }
       }
       String state = profiles.size() - waiting.size() + " of " + profiles.size() + " ledgers ready";
       if (Instant.now().isAfter(end)) {

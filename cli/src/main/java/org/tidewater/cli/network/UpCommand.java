@@ -74,7 +74,12 @@ public final class UpCommand implements Callable<Integer> {
         network.detach();
       }
       System.out.println("Starting " + network.plan().describe());
-      network.startAndAwait(System.out::println);
+      try {
+        network.startAndAwait(System.out::println);
+      } catch (LocalNetwork.Halted e) {
+        network.detach();
+        throw new IOException(e.getMessage() + folder.asArgument() + ". The processes are left running", e);
+      }
       // An operator that has joined has its own folder, and does not know the network's shape.
       if (Files.exists(files.topologyFile())) {
         StarterHoldings starter = new StarterHoldings(TopologyFile.read(files.topologyFile()));

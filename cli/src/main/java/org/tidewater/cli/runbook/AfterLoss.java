@@ -69,10 +69,13 @@ public final class AfterLoss {
     Step step =
         new Step(
                 Kind.DRAINED,
-                "%s is drained, since it has lost its changes from %s to %s."
-                    .formatted(now.ledger(), loss.from(), loss.until()))
+                "%s is drained, since it has lost its changes %s."
+                    .formatted(now.ledger(), loss.describeSpans()))
             .say(
                 "Enter again each suspension, revoked or retired card, rule of four eyes or of totals, and raised limit of that span.");
+    if (!loss.earlier().isEmpty()) {
+      step.say("Do so for each earlier span too, unless you had finished with that loss.");
+    }
     if (!isRecent && now.cardsHeld() == null) {
       step.say("If you have resumed it since, this drain is your own. End it only when you wish.");
     }
@@ -155,8 +158,8 @@ public final class AfterLoss {
     Step step =
         new Step(
                 Kind.ANEW,
-                "have the desks instruct anew what they still want. That includes their moves from %s to %s."
-                    .formatted(loss.from(), loss.until()))
+                "have the desks instruct anew what they still want. That includes their moves %s."
+                    .formatted(loss.describeSpans()))
             .say("Each desk reviews this file of what was open, and then gives it to 'instruct':")
             .run("tidewater lost --profile PROFILE --out lost.csv");
     if (profileEpoch != loss.epoch()) {

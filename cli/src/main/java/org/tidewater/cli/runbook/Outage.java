@@ -33,7 +33,7 @@ public final class Outage {
     if (answers.size() <= group.replicas() / 2) {
       return start(group);
     }
-    List<LedgerStatus> old = answers.stream().filter(Outage::hasOldDisk).toList();
+    List<LedgerStatus> old = answers.stream().filter(GroupStatus::hasOldDisk).toList();
     if (!old.isEmpty() && canRecover) {
       return halted(conditionAt.apply(old.getFirst().replica()));
     } else if (!old.isEmpty()) {
@@ -57,10 +57,6 @@ public final class Outage {
                     ledger,
                     cover == null || cover.letsServe() ? "" : ", and is " + cover.describe()))
         .run(lines.at("next-step"));
-  }
-
-  private static boolean hasOldDisk(LedgerStatus replica) {
-    return replica.keeper() != null && "disks_old".equals(replica.keeper().obstacle());
   }
 
   private Step start(GroupStatus group) {

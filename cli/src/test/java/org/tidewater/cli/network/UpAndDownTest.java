@@ -1,5 +1,9 @@
 package org.tidewater.cli.network;
 
+import org.tidewater.cli.local.NodeProcess;
+import org.tidewater.cli.live.CommandRun;
+import org.tidewater.cli.layout.KeeperFolder;
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -52,6 +56,28 @@ class UpAndDownTest {
     assertThat(run("up", "--replicas", "5")).as("another shape in the same folder").isOne();
     assertThat(run("up")).isZero();
     assertThat(totals()).isEqualTo(funded);
+  }
+
+  @Test
+  @Timeout(200)
+  void upLeavesAHaltedLedgerRunningForRecover() throws IOException {
+    assertThat(run("up", "--network", smallestShape().toString())).isZero();
+    assertThat(run("down")).isZero();
+    try (LocalNetwork network = LocalNetwork.open(network())) {
+      for (NodeProcess replica : network.processesOf(ALDER)) {
+        NetworkFolder.deleteTree(replica.dataDirectory());
+      }
+      for (KeeperFolder keeper : network.folder().keepers()) {
+        NetworkFolder.deleteTree(keeper.config().resolveSibling(keeper.settings().dataDirectory()));
+      }
+    }
+
+    CommandRun up = CommandRun.of(List.of("up", "--dir", network().toString()));
+
+    assertThat(up.exitCode()).isOne();
+    assertThat(up.err()).contains("alder is halted", "next-step --ledger alder --dir");
+    assertThat(CommandRun.of(List.of("next-step", "--ledger", "alder", "--dir", network().toString())).out())
+        .contains("alder is halted", "recover");
   }
 
   @Test

@@ -1,5 +1,8 @@
 package org.tidewater.cli.operate;
 
+import static java.util.Objects.requireNonNull;
+import org.tidewater.api.json.Loss;
+import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.cli.live.LiveNetwork.ACCOUNT;
 import static org.tidewater.cli.live.LiveNetwork.ALDER;
@@ -92,6 +95,7 @@ class LostDeskTest {
     live.succeed("hold --ledger alder held");
     live.succeed("release --ledger alder released");
     live.client(ALDER).cancel("unwanted").join();
+    live.succeed("prioritise --ledger alder released 7");
     follow("backups", "Back up");
     restoreAndRebuild();
 
@@ -99,6 +103,8 @@ class LostDeskTest {
         .containsPattern("held-anew +held")
         .containsPattern("released-anew +pending")
         .containsPattern("unwanted-anew +held");
+    assertThat(live.client(ALDER).lookUp("released-anew").join().priority()).isEqualTo(7);
+    Loss first = requireNonNull(live.client(ALDER).credentials().whoAmI().join().loss());
 
     follow("backups", "Back up");
     restoreAndRebuild();
@@ -106,6 +112,41 @@ class LostDeskTest {
         .containsPattern("dropped-anew +held")
         .containsPattern("released-anew-anew +pending")
         .hasLineCount(4);
+    assertThat(live.run("next-step --ledger alder").out())
+        .contains("earlier from " + first.from() + " to " + first.until());
+  }
+
+  @Test
+  void theFileHoldsOneWhoseAmendmentHasSettledThoughNobodyClaimedIt() throws Exception {
+    try (Clients both = new Clients(live::client)) {
+      Introductions.exchange(both, Map.of(ALDER, Set.of(BIRCH)));
+    }
+    live.client(ALDER).instruct(sale("amended", 1).byName("birch").build()).join();
+    live.client(ALDER).instruct(sale("open", 2).byName("birch").build()).join();
+    follow("backups", "Back up");
+    live.client(ALDER).instruct(sale("amended", 3).byName("birch").build().amended()).join();
+    InstructionRequest.Builder purchase = InstructionRequest.receive("b", deadline).byName("alder");
+    live.client(BIRCH)
+        .instruct(purchase.leg(SHARES, 3, ACCOUNT).leg(CASH, 5_00, ACCOUNT).build())
+        .join();
+    LiveNetwork.await(
+        "the amendment settles",
+        () -> live.client(ALDER).lookUp("amended").join().status() == InstructionStatus.SETTLED);
+    restoreAndRebuild();
+    String hash =
+        Pattern.compile("\\b[0-9a-f]{32,}\\b")
+            .matcher(live.succeed("suspense list --ledger alder"))
+            .results()
+            .findFirst()
+            .orElseThrow()
+            .group();
+    live.succeed("suspense allocate --ledger alder --to " + ACCOUNT + " " + hash);
+    LiveNetwork.await("both have ended", () -> live.run("lost --ledger alder").exitCode() == 0);
+
+    assertThat(live.succeed("lost --ledger alder")).containsOnlyOnce("an amendment of it has settled");
+    assertThat(instructLostBut("none"))
+        .containsPattern("amended-anew +held")
+        .containsPattern("open-anew +pending");
   }
 
   private String instructLostBut(String reference) throws IOException {

@@ -245,7 +245,7 @@ class RunbooksTest {
         .contains("books_lost");
     live.renewProfile(ALDER);
 
-    assertThat(live.fail(issue, profile("renamed"), "renamed")).contains("booked twice", "orders");
+    assertThat(live.fail(issue, profile("renamed"), "renamed")).contains("nor claim", "orders");
     follow("backups", "Let the desks back in");
     assertThat(live.succeed(move, profile("growth-desk-restored"))).contains("sent before");
     assertThat(live.fail(move, profile("growth-desk"))).contains("unauthenticated");

@@ -245,6 +245,8 @@ final class CsvInstructions {
   private static String meant(Column column, String cell, boolean isOfWorksheet) {
     if (column == Column.COMMON_ID) {
       return CommonIds.fromCell(cell);
+    } else if (column == Column.AMENDMENT && cell.equals("0")) {
+      return ""; // The first version, which is all that one by ticket has.
     }
     return isOfWorksheet ? Cells.unguarded(cell) : cell;
   }

@@ -31,7 +31,6 @@ public final class LostRows {
       Stream.of(InstructionField.values())
           .filter(field -> field.form() != InstructionField.Form.ALLOCATIONS)
           .filter(field -> field != InstructionField.ALLEGEMENT)
-          .filter(field -> field != InstructionField.AMENDMENT)
           .toList();
 
   private static final String UNFIT =
@@ -42,7 +41,9 @@ public final class LostRows {
     /** It is held unless the books know that its desk still wanted it to settle. */
     public static Lost of(InstructionState state, Loss latest) {
       String note;
-      if (isFromEarlierLoss(state, latest)) {
+      if (state.settledOtherwise() != null) {
+        note = "held: an amendment of it has settled, so delete this row";
+      } else if (isFromEarlierLoss(state, latest)) {
         note = "held: it ended in an earlier loss, so you may have replaced or dropped it";
       } else if (state.cancelRequested()) {
         note = "held: you had asked to cancel it";
@@ -51,6 +52,7 @@ public final class LostRows {
       }
       return new Lost(
           requireNonNull(state.instruction())
+              .with(InstructionField.PRIORITY, state.priority())
               .with(InstructionField.HOLD, note.isEmpty() ? null : Boolean.TRUE),
           note);
     }
@@ -85,6 +87,8 @@ public final class LostRows {
       // Always stated, since a column for common ids makes a sale go by name unless it says not.
       InstructionRequest anew =
           old.with(InstructionField.REFERENCE, anew(old.reference()))
+              // As in a worksheet, this tells the reader that the cells are guarded.
+              .with(InstructionField.AMENDMENT, 0)
               .with(InstructionField.BY_NAME, old.goesByName());
       if (old.securitiesAllocations() == null && old.cashAllocations() == null) {
         out.writeRecord(cells(anew, "", one.note()));

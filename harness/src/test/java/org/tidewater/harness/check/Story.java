@@ -216,6 +216,7 @@ final class Story {
             null,
             null,
             null,
+            null,
             null));
   }
 

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.archive;
 
+import org.tidewater.ledger.command.AsLost;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Milestones;
@@ -28,7 +29,7 @@ public record Ending(
     long deadlineMillis,
     Status status,
     boolean cancelRequested,
-    boolean lostOnHold,
+    @Nullable AsLost asLost,
     @Nullable Milestones timeline,
     @Nullable Match match,
     SettlementDate takersDate) {
@@ -45,7 +46,7 @@ public record Ending(
         0,
         status,
         false,
-        false,
+        null,
         null,
         null,
         SettlementDate.NONE);

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.archive;
 
+import org.tidewater.ledger.command.AsLost;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ record StoredOutcome(int client, Instruction instruction) {
   private static final int STATUS = 0x0f;
   private static final int CANCEL_REQUESTED = 0x10;
   private static final int TAKERS_DATE = 0x20;
-  private static final int LOST_ON_HOLD = 0x40;
+  private static final int AS_LOST = 0x40;
   private static final int VERSION_TWO = 0x80;
 
   /** What follows the order. */
@@ -80,6 +81,10 @@ record StoredOutcome(int client, Instruction instruction) {
     if (ending.takersDate().isStated()) {
       ending.takersDate().write(out);
     }
+    if (ending.asLost() != null) {
+      out.writeBoolean(ending.asLost().held());
+      out.writeByte(ending.asLost().priority());
+    }
   }
 
   @SuppressWarnings("EnumOrdinal") // Statuses are only ever appended.
@@ -87,7 +92,7 @@ record StoredOutcome(int client, Instruction instruction) {
     return VERSION_TWO
         | (ending.cancelRequested() ? CANCEL_REQUESTED : 0)
         | (ending.takersDate().isStated() ? TAKERS_DATE : 0)
-        | (ending.lostOnHold() ? LOST_ON_HOLD : 0)
+        | (ending.asLost() != null ? AS_LOST : 0)
         | ending.status().ordinal();
   }
 
@@ -111,7 +116,7 @@ record StoredOutcome(int client, Instruction instruction) {
     String reference = Compact.readText(in);
     Order order = OrderCodec.read(in, abridgement);
     boolean hasTakersDate = (in.peekByte(0) & TAKERS_DATE) != 0;
-    boolean lostOnHold = (in.peekByte(0) & LOST_ON_HOLD) != 0;
+    boolean isLost = (in.peekByte(0) & AS_LOST) != 0;
     End end = (in.peekByte(0) & VERSION_TWO) != 0 ? readEnd(order, in) : readVersionOneEnd(in);
     Match match =
         order instanceof Order.Settle named && named.byName() != null
@@ -135,7 +140,7 @@ record StoredOutcome(int client, Instruction instruction) {
             null,
             match,
             hasTakersDate ? SettlementDate.read(in) : SettlementDate.NONE,
-            lostOnHold));
+            isLost ? new AsLost(in.readBoolean(), in.readByte(), false) : null));
   }
 
   private static End readEnd(Order order, ByteReader in) {

@@ -21,7 +21,7 @@ import org.tidewater.protocol.value.Tree;
  * @param standing absent once it has its outcome
  * @param match absent unless it goes by name
  * @param takersDate one that only a ticket's taker stated, and told its issuer under 0.5.0
- * @param lostOnHold whether it has ended as lost, and its desk had it on hold
+ * @param asLost present if it has a hash and has ended as lost
  */
 public record Instruction(
     Reference reference,
@@ -36,7 +36,7 @@ public record Instruction(
     @Nullable Standing standing,
     @Nullable Match match,
     SettlementDate takersDate,
-    boolean lostOnHold) {
+    @Nullable AsLost asLost) {
   /** The two legs leave the cash root together, so the second is due this long after the first. */
   public static final long OTHER_LEG_MILLIS = 1_000;
 
@@ -65,7 +65,7 @@ public record Instruction(
         standing,
         null,
         SettlementDate.NONE,
-        false);
+        null);
   }
 
   /** The ticket that it was given or that it sent, if this is a trade or a transfer by ticket. */
@@ -107,7 +107,17 @@ public record Instruction(
         : instructed;
   }
 
+  public Instruction settledOtherwise() {
+    AsLost own = requireNonNull(asLost);
+    return with(order, standing, match, new AsLost(own.held(), own.priority(), true));
+  }
+
   private Instruction with(Order whole, @Nullable Standing stands, @Nullable Match matches) {
+    return with(whole, stands, matches, asLost);
+  }
+
+  private Instruction with(
+      Order whole, @Nullable Standing stands, @Nullable Match matches, @Nullable AsLost lost) {
     return new Instruction(
         reference,
         whole,
@@ -121,7 +131,7 @@ public record Instruction(
         stands,
         matches,
         takersDate,
-        lostOnHold);
+        lost);
   }
 
   /** When its present version was taken, or 0 if it has no timeline. */
@@ -132,7 +142,7 @@ public record Instruction(
   }
 
   public boolean isHeld() {
-    return standing == null ? lostOnHold : standing.held();
+    return standing == null ? asLost != null && asLost.held() : standing.held();
   }
 
   public boolean isUnmatched() {

@@ -199,6 +199,10 @@ public final class Journal {
     noteLoss(fromMillis, LostSpans.OPEN);
   }
 
+  public LostSpans lostSpans() {
+    return lost;
+  }
+
   public void followClock() {
     lost = lost.closedAt(context.nowMillis());
   }

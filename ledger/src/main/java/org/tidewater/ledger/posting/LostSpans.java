@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** The times whose postings were lost. A rebuild dates all that it learns at such a span's end. */
-record LostSpans(List<Span> spans) {
-  record Span(long fromMillis, long untilMillis) {}
+public record LostSpans(List<Span> spans) {
+  public record Span(long fromMillis, long untilMillis) {}
 
   static final LostSpans NONE = new LostSpans(List.of());
 

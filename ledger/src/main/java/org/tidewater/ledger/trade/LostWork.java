@@ -1,5 +1,7 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.ClientId;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -156,6 +158,11 @@ public final class LostWork {
 
   private Stream<PartyRow> rows() {
     return open.stream().map(parties.table()::get);
+  }
+
+  /** Whether some version of this reference has settled in books that were lost. */
+  public boolean hasSettled(ClientId client, Reference reference) {
+    return traces.settledUnder(client, reference).findAny().isPresent();
   }
 
   public OldInstructions count() {

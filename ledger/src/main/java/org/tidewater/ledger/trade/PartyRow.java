@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.command.AsLost;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Ending;
 import org.tidewater.ledger.command.Milestones;
@@ -485,7 +486,7 @@ final class PartyRow extends NamedRow {
         instructedDeadlineMillis(),
         status,
         isCancelRequested(),
-        status == Status.LOST && hold().outlastsAnApproval(),
+        status == Status.LOST ? new AsLost(hold().outlastsAnApproval(), priority(), false) : null,
         timeline(expiryMillis),
         match(),
         takersDate());

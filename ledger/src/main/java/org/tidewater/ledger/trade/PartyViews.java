@@ -171,7 +171,7 @@ final class PartyViews {
         standing,
         row.match(),
         row.takersDate(),
-        false);
+        null);
   }
 
   /** With its whole order, and the allegement that it nearly matches. */

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.ClientId;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -118,17 +120,19 @@ record Traces(
 
   /** {@code own} is the hash under which its present terms would have left their mark. */
   private @Nullable Trace otherVersion(OldRequest old, HashLock own) {
-    if (!context.seals().hasKey()) {
-      return null;
-    }
-    long reference = context.seals().digest(old.client(), old.reference(), context.hasher());
-    return suspense
-        .marks()
-        .withReferenceOf(new Mark(0, reference))
-        .filter(hash -> !hash.equals(own) && isRecent(hash))
+    return settledUnder(old.client(), old.reference())
+        .filter(hash -> !hash.equals(own))
         .findFirst()
         .map(OtherVersion::new)
         .orElse(null);
+  }
+
+  Stream<HashLock> settledUnder(ClientId client, Reference reference) {
+    if (!context.seals().hasKey()) {
+      return Stream.empty();
+    }
+    long digest = context.seals().digest(client, reference, context.hasher());
+    return suspense.marks().withReferenceOf(new Mark(0, digest)).filter(this::isRecent);
   }
 
   /** What an operator has allocated keeps its reference for as long as an outcome would. */

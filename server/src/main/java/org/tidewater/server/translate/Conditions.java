@@ -66,7 +66,11 @@ public final class Conditions {
         : new Loss(
             loss.epoch(),
             Instant.ofEpochMilli(loss.fromMillis()),
-            Instant.ofEpochMilli(loss.untilMillis()));
+            Instant.ofEpochMilli(loss.untilMillis()),
+            ledger.lostSpans().spans().stream()
+                .filter(span -> span.fromMillis() < loss.fromMillis())
+                .map(span -> new Loss.Span(Instant.ofEpochMilli(span.fromMillis()), Instant.ofEpochMilli(span.untilMillis())))
+                .toList());
   }
 
   private static Condition.Stage stage(Replica replica) {

@@ -82,7 +82,7 @@ public final class InstructionViews {
         instruction.cancelRequested(),
         instruction.isHeld(),
         standing == null ? null : standing.holdRevision().number(),
-        standing == null ? null : standing.priority(),
+        priority(instruction),
         standing == null ? null : standing.priorityRevision().number(),
         WaitingViews.of(instruction, nowMillis),
         timeline(instruction),
@@ -104,7 +104,15 @@ public final class InstructionViews {
         MatchViews.matchedAmount(instruction),
         instruction.match() == null ? null : instruction.match().counterpartyCancels(),
         MatchViews.nearMiss(instruction),
-        FailViews.businessDay(standing == null ? null : standing.schedule()));
+        FailViews.businessDay(standing == null ? null : standing.schedule()),
+        instruction.asLost() != null && instruction.asLost().settledOtherwise() ? true : null);
+  }
+
+  private static @Nullable Integer priority(Instruction instruction) {
+    if (instruction.standing() != null) {
+      return instruction.standing().priority();
+    }
+    return instruction.asLost() == null ? null : instruction.asLost().priority();
   }
 
   /** The request that would make this order, with every value in its plainest spelling. */

@@ -183,6 +183,27 @@ class ClientPatienceTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"429 Too Many Requests, 1", "503 Service Unavailable, 3"})
+  void aStreamWaitsItOutToo(String status, int triesAtOnce) throws Exception {
+    AtomicInteger tries = new AtomicInteger();
+    String later = "HTTP/1.1 " + status + "\r\nretry-after: 8\r\ncontent-length: 6\r\n\r\n<html>";
+    LedgerClient client =
+        serve(
+            ClientOptions.DEFAULT,
+            (_, path, channel) -> {
+              tries.addAndGet(path.contains("stream") ? 1 : 0);
+              say(channel, 0, later);
+            });
+
+    var _ = client.follow(0, _ -> {});
+
+    loop.pass(ofSeconds(7));
+    assertThat(tries).hasValue(triesAtOnce);
+    loop.pass(ofSeconds(7));
+    assertThat(tries).hasValue(triesAtOnce + 1);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "413 Request Entity Too Large, 6, request_too_large, 1",
     "413 Request Entity Too Large, 600, request_too_large, 1",

@@ -1,5 +1,6 @@
 package org.tidewater.server.translate;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,8 +54,13 @@ class LostRowsTest {
 
   @Test
   void aReferenceIsNoFormula() throws IOException {
-    assertThat(throughAFile(List.of(sale("=1+1").build())).getFirst().reference())
-        .isEqualTo("'=1+1-anew");
+    List<InstructionRequest> lost =
+        List.of(sale("=1+1").build(), sale("'=1+1").byName("birch").build(), block("-7").build());
+
+    assertThat(fileOf(lost).toString(UTF_8).lines().skip(1)).allMatch(row -> row.startsWith("'"));
+    assertThat(throughAFile(lost))
+        .extracting(InstructionRequest::reference)
+        .containsExactly("=1+1-anew", "'=1+1-anew", "-7-anew");
   }
 
   @Test
@@ -93,13 +99,18 @@ class LostRowsTest {
     return InstructionRequest.deliver(reference, DEADLINE).block(SHARES, TWO_FUNDS);
   }
 
-  private static List<InstructionRequest> throughAFile(List<InstructionRequest> lost)
+  private static ByteArrayOutputStream fileOf(List<InstructionRequest> lost)
       throws IOException {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     LostRows.write(lost.stream().map(terms -> new LostRows.Lost(terms, "a note")).toList(), file);
+    return file;
+  }
+
+  private static List<InstructionRequest> throughAFile(List<InstructionRequest> lost)
+      throws IOException {
     return InstructionFile.read(
             "lost.csv",
-            file.toByteArray(),
+            fileOf(lost).toByteArray(),
             new Conventions(null, null, ZoneOffset.UTC, List.of(), List.of(), false),
             new Declared(Map.of(), null, false),
             RULES,

@@ -73,7 +73,7 @@ class MatchJudgeTest {
             null,
             match,
             SettlementDate.NONE,
-            false);
+            null);
     return new View(new LedgerName(ledger), shown, status == Status.CANCELLED);
   }
 
@@ -131,7 +131,7 @@ class MatchJudgeTest {
             null,
             match,
             SettlementDate.NONE,
-            false);
+            null);
     View denied = new View(new LedgerName("alice"), shown, false);
     MatchJudge.judgeCancelled(denied, List.of(purchase("bob", PRICE, Status.EXPIRED)));
     assertBroken(

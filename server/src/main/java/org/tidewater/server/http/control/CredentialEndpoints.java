@@ -113,7 +113,7 @@ public final class CredentialEndpoints {
       return ApiError.of(
           ErrorCode.MISSING_FIELD,
           "client",
-          ("the restore revoked %s, and under a new client its requests would be booked twice if sent again."
+          ("the restore revoked %s, and under a new client its desk could neither see nor claim what it had sent."
                   + " Issue %1$s again or name its client, %s; for a new desk, name the client %s")
               .formatted(
                   replaced.name().value(), replaced.client().value(), asked.client().value()));
