@@ -113,7 +113,7 @@ class LostDeskTest {
         .containsPattern("released-anew-anew +pending")
         .hasLineCount(4);
     assertThat(live.run("next-step --ledger alder").out())
-        .contains("earlier from " + first.from() + " to " + first.until());
+        .contains("and earlier from " + first.from());
   }
 
   @Test
