@@ -60,6 +60,11 @@ public final class Networks {
     return tiered(random, List.of(2, 1, 1, 1), List.of(1, 1, 1, 1), 19);
   }
 
+  /** Eighty-six ledgers: an eighth of the reference network, with routes about as long. */
+  public static Topology eighth(RandomGenerator random) {
+    return tiered(random, List.of(2, 2, 1), List.of(2, 1, 1), 75);
+  }
+
   /** The reference network of 667 ledgers: 40 custodians, 25 banks and 600 institutions. */
   public static Topology full(RandomGenerator random) {
     return tiered(random, List.of(14, 14, 8, 4), List.of(10, 8, 4, 3), 600);

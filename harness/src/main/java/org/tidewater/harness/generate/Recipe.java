@@ -20,6 +20,7 @@ public enum Recipe {
   MEDIUM_AUCTION(2_000, 10, "full-auction on 30 ledgers"),
   MEDIUM_DATED(10_000, 20, "full-dated on 30 ledgers"),
   MEDIUM_TIGHT(5_000, 60, "full-tight on 30 ledgers"),
+  EIGHTH(8_000, 60, "86 ledgers, each as busy as one of full at eight times the rate"),
   FULL(5_000, 60, "667 ledgers, 2 million sub-accounts, 5,000 instruments"),
   FULL_SPIKES(5_000, 60, "full, with one second in ten at twice the rate"),
   FULL_RAMP(5_000, 60, "full-spikes, climbing to a closing burst"),
@@ -99,6 +100,8 @@ public enum Recipe {
       case MEDIUM_AUCTION -> new Rush(medium(on, random), random).auction(load);
       case MEDIUM_DATED -> new Rush(medium(on, random), random).dated(load);
       case MEDIUM_TIGHT -> new Rush(medium(on, random), random).tightCash(load);
+      case EIGHTH ->
+          steady(new Market(on.apply(Networks.eighth(random)), 250_000, 5_000, random), load);
       case FULL -> steady(full(on, random), load);
       case FULL_SPIKES -> full(on, random).trade(load, Arrivals.SPIKES, Focus.NONE);
       case FULL_RAMP -> full(on, random).trade(load, Arrivals.RAMP, Focus.NONE);

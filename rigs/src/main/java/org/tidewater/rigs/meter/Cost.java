@@ -6,6 +6,7 @@ import java.util.Map;
 /**
  * What one replica spends on some entries.
  *
+ * @param nanos of the thread's CPU time, which leaves out the collector and waits for a core
  * @param inputs clients' requests and neighbours' messages
  */
 record Cost(

@@ -141,7 +141,7 @@ final class MeteredLedger {
 
   /** The part that every replica does, and so the part that is measured. */
   private List<Result> apply(long nowMillis, byte[] entry, long inputs) {
-    long startNanos = System.nanoTime();
+    long startNanos = THREADS.getCurrentThreadCpuTime();
     // What this allocates depends on the collector, so only its time counts.
     fixtures.load(ledger);
     long startBytes = THREADS.getCurrentThreadAllocatedBytes();
@@ -151,7 +151,7 @@ final class MeteredLedger {
     }
     List<Result> results = ledger.applyAll(nowMillis, commands);
     long allocated = THREADS.getCurrentThreadAllocatedBytes() - startBytes;
-    long nanos = System.nanoTime() - startNanos;
+    long nanos = THREADS.getCurrentThreadCpuTime() - startNanos;
     cost = cost.plus(new Cost(nanos, inputs, 1, allocated, entry.length, 0));
     return results;
   }

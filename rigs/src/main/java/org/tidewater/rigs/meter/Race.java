@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 
 /** Builds take short turns on one thread, so that a busy machine slows them alike. */
 final class Race {
@@ -20,9 +22,11 @@ final class Race {
   /** Prints a column for each, and each time over the first one's. */
   static void run(List<Contestant> contestants, PrintWriter out) {
     List<Contestant> running = new ArrayList<>(contestants);
+    RandomGenerator order = new SplittableRandom(1);
     while (!running.isEmpty()) {
+      // A fixed order would keep step with the ledgers' own periods.
+      Collections.shuffle(running, order);
       running.removeIf(one -> !one.takeTurn());
-      Collections.rotate(running, 1);
     }
     printTimes(contestants.stream().map(Race::microsWithTotal).toList(), out);
     printDigests(contestants.stream().map(Contestant::digests).toList(), out);

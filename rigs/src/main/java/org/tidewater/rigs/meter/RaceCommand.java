@@ -22,15 +22,16 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init")
 public final class RaceCommand extends Subcommand {
   @Parameters(
-      arity = "1..*",
+      arity = "0..*",
       paramLabel = "OTHER",
-      description = "An unpacked release, or a checkout in which ./tidewater has run.")
-  List<Path> others;
+      description = "An unpacked release, or a checkout in which ./tidewater has run."
+ + " With none, this build runs alone, as for a profiler.")
+  List<Path> others = List.of();
 
   @Option(
       names = "--workload",
       paramLabel = "DIR",
-      description = "From the workload command. Default: medium, seed 1, 3,000 a second for 10 s.")
+      description = "From the workload command. Default: eighth, seed 1, 8,000 a second for 10 s.")
   @Nullable Path workload;
 
   @Option(
@@ -74,7 +75,7 @@ public final class RaceCommand extends Subcommand {
     }
     Path scratch = Files.createTempDirectory("tidewater-race");
     try {
-      WorkloadFiles.write(Recipe.MEDIUM.generate(1, new Load(3_000, 10)), scratch);
+      WorkloadFiles.write(Recipe.EIGHTH.generate(1, new Load(8_000, 10)), scratch);
       return enter(builds, NetworkContestant.class, scratch, pairing.name());
     } finally {
       NetworkFolder.deleteTree(scratch);
