@@ -42,11 +42,6 @@ final class ApplyCost {
   private static final long ZERO_MILLIS = 1_800_000_000_000L;
   private static final int STEP_MILLIS = 5;
   private static final int FUNDING_MILLIS = 20_000;
-  private static final int DRAIN_MILLIS = 2_000;
-
-  /** Under a lasting load, what the trades leave behind would ride in entries that are full. */
-  private static final int QUIET_BEATS = 8;
-
   private static final int ACCOUNTS_A_TRANSFER = 1_000;
 
   private final Map<LedgerName, MeteredLedger> ledgers = new LinkedHashMap<>();
@@ -54,17 +49,14 @@ final class ApplyCost {
   private final Topology topology;
   private final List<Trade> trades;
   private final NamedTrades names;
-  private final long quietMillis;
-  private final long endMillis;
   private long nowMillis = -FUNDING_MILLIS;
   private int offered;
+  private int beats = 1;
 
   /** Funds the accounts, and stops at the workload's time zero. */
-  ApplyCost(Workload workload, List<Trade> trades, Pairing pairing) {
+  ApplyCost(Workload workload, Pairing pairing) {
     topology = workload.topology();
-    this.trades = trades;
-    quietMillis = trades.stream().mapToLong(Trade::sellerAtMillis).max().orElse(0) + DRAIN_MILLIS;
-    endMillis = trades.stream().mapToLong(Trade::deadlineMillis).max().orElse(0);
+    trades = workload.trades();
     names = new NamedTrades(topology, pairing);
     LedgerConfigs configs = new LedgerConfigs(topology);
     for (LedgerName name : topology.names()) {
@@ -72,12 +64,12 @@ final class ApplyCost {
     }
     names.introduce(trades, this::ledger);
     fund(workload.holdings());
-    runFor(FUNDING_MILLIS);
+    runUntil(0);
   }
 
-  /** Whether every trade's deadline has passed. */
-  boolean isOver() {
-    return nowMillis > endMillis;
+  /** From now on, ledgers commit only on every so many of their beats. */
+  void commitEvery(int beats) {
+    this.beats = beats;
   }
 
   Collection<MeteredLedger> ledgers() {
@@ -91,8 +83,9 @@ final class ApplyCost {
     return costs;
   }
 
-  void runFor(long millis) {
-    for (long until = nowMillis + millis; nowMillis < until; nowMillis += STEP_MILLIS) {
+  /** Up to this time of the workload. */
+  void runUntil(long endMillis) {
+    for (; nowMillis < endMillis; nowMillis += STEP_MILLIS) {
       while (offered < trades.size() && trades.get(offered).sellerAtMillis() <= nowMillis) {
         offer(trades.get(offered++));
       }
@@ -100,7 +93,6 @@ final class ApplyCost {
         agenda.pollFirstEntry().getValue().forEach(Runnable::run);
       }
       long phaseMillis = 0;
-      int beats = nowMillis > quietMillis ? QUIET_BEATS : 1;
       for (MeteredLedger one : ledgers()) {
         phaseMillis += STEP_MILLIS;
         if ((nowMillis + phaseMillis) % (beats * beatMillis(one.tier())) == 0) {
