@@ -53,8 +53,15 @@ Two runs so far, of `medium` at 3,000 a second for 10 s, on four overloaded core
 | The same build | **2.19** | 0.95 | 0.94 | 0.89 |
 
 **So the first row shows no gain.** Against 0.5.0 the outcomes and balances were the same, and the messages differed.
-The race reads the wall clock, so one long pause of the collector, or a wait for a core, falls on one build. That is our guess for the 2.19. The other cells suggest that the second build is favoured.
-Before it judges a gate, race a build against itself on idle cores, and try the thread's CPU time.
+The race read the wall clock, so one long pause of the collector, or a wait for a core, fell on one build. That is our guess for the 2.19. The other cells suggest that the second build is favoured.
+So the race changed in four ways at once, and we did not try them apart. It reads the thread's CPU time. It draws the order of each turn at random. It rehearses on other ledgers up to their deadlines, so that expiry is compiled too. And it times `eighth` at 8,000 a second to the last deadline, so that the trades that never settle count.
+
+| A build against itself | Institutions | Hubs | Cash root | Depository | All, µs a trade |
+|---|---|---|---|---|---|
+| Four cores to itself | 1.00 | 1.00 | 1.00 | 1.00 | 96 |
+| The same cores, shared with a compiler | 1.01 | 1.02 | 1.01 | 0.99 | 145 |
+
+A run takes 80 to 100 s. The times still move by half with the machine, so only the ratios count.
 
 `full-hot` puts one account in half of the trades, so `full-dominant` and `full-leap` were added for an institution in a third of them.
 

@@ -17,18 +17,28 @@ import org.tidewater.harness.workload.Trades;
 import org.tidewater.harness.workload.Workload;
 import org.tidewater.network.holding.LedgerAccount;
 
-/** The three files that a run leaves in its folder. */
+/** The files that a run leaves in its folder. */
 public record ResultFiles(Path folder) {
   private static final String OUTCOMES = "outcomes.csv";
   private static final String BALANCES = "balances.csv";
   private static final String OMNIBUS = "omnibus.csv";
+  private static final String LOOPS = "loops.csv";
+  private static final String TIMELINE = "timeline.csv";
 
   /** Makes the folder, and removes an earlier run's results so that they cannot pass for new. */
   public void clear() throws IOException {
     Files.createDirectories(folder);
-    for (String name : List.of(OUTCOMES, BALANCES, OMNIBUS)) {
+    for (String name : List.of(OUTCOMES, BALANCES, OMNIBUS, LOOPS, TIMELINE)) {
       Files.deleteIfExists(folder.resolve(name));
     }
+  }
+
+  public Path loops() {
+    return folder.resolve(LOOPS);
+  }
+
+  public Path timeline() {
+    return folder.resolve(TIMELINE);
   }
 
   public void writeOutcomes(Trades trades, FinalAnswers answers) throws IOException {

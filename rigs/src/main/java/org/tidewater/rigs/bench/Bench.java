@@ -205,14 +205,12 @@ public final class Bench {
         replayed = replay(replay, clients, local, scenario, nodeFigures);
       }
       done("Replayed");
-      String packing =
-          local == null ? "a running network, started elsewhere" : local.plan().describe();
-      return judge(opening, clients, replayed, scenario, packing);
+      return judge(opening, clients, replayed, scenario, local);
     }
   }
 
   private Summary judge(
-      Workload opening, Clients clients, Replayed replayed, Scenario scenario, String packing)
+      Workload opening, Clients clients, Replayed replayed, Scenario scenario, @Nullable LocalNetwork local)
       throws IOException, InterruptedException {
     FinalAnswers answers = replayed.answers();
     Trades trades = dueMillis > 0 ? workload.trades().fallingDueAt(dueMillis) : workload.trades();
@@ -253,14 +251,27 @@ public final class Bench {
       otherWaits.add("Reads:    %s, over %d fresh balance reads".formatted(waits, waits.count()));
     }
     ReplayFigures figures = ReplayFigures.of(trades, ideal, answers);
+    Timeline timeline =
+        new Timeline(trades, answers, ideal::settlesAtOnce, replayed.cpu(), figures.lastMillis());
+    timeline.write(results);
+    CpuMeter.Use use = replayed.cpu().between(0, figures.lastMillis());
+    List<String> costs = new ArrayList<>(new Spending(use, figures.settled()).lines());
+    if (local != null) {
+      List<LoopUse> loops = LoopUse.ofAll(local, use);
+      LoopUse.write(loops, results);
+      costs.addAll(LoopUse.lines(loops));
+    }
+    costs.addAll(timeline.lines());
     done("Checked");
+    String packing =
+        local == null ? "a running network, started elsewhere" : local.plan().describe();
     List<String> setting =
         List.of(
             "Packing:  " + packing,
             "Set-up:   " + String.join(", ", setUp).toLowerCase(Locale.ROOT),
             "Faults:   " + replayed.faults());
     return new Summary(
-        checks, figures, answers, replayed.cpu().until(figures.lastMillis()), setting, otherWaits);
+        checks, figures, answers, costs, setting, otherWaits);
   }
 
   public static Connector newConnector() {

@@ -60,7 +60,7 @@ public final class BenchCommand extends Subcommand {
       names = "--out",
       paramLabel = "DIR",
       required = true,
-      description = "Gets outcomes.csv, balances.csv and omnibus.csv.")
+      description = "Gets outcomes.csv, balances.csv, omnibus.csv, timeline.csv and loops.csv.")
   Path outFolder;
 
   @Option(

@@ -1,11 +1,8 @@
 package org.tidewater.rigs.bench;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.stream.Collectors;
 import org.tidewater.harness.audit.Check;
 import org.tidewater.harness.audit.ReplayFigures;
 import org.tidewater.harness.replay.FinalAnswers;
@@ -15,7 +12,7 @@ public final class Summary {
   private final List<Check> checks;
   private final ReplayFigures figures;
   private final FinalAnswers answers;
-  private final CpuMeter.Use cpu;
+  private final List<String> costs;
   private final List<String> setting;
   private final List<String> otherWaits;
 
@@ -24,13 +21,13 @@ public final class Summary {
       List<Check> checks,
       ReplayFigures figures,
       FinalAnswers answers,
-      CpuMeter.Use cpu,
+      List<String> costs,
       List<String> setting,
       List<String> otherWaits) {
     this.checks = checks;
     this.figures = figures;
     this.answers = answers;
-    this.cpu = cpu;
+    this.costs = costs;
     this.setting = setting;
     this.otherWaits = otherWaits;
   }
@@ -74,38 +71,8 @@ public final class Summary {
       lines.add("          " + figures.settledWaits() + ", over all settled trades");
     }
     lines.addAll(otherWaits);
-    lines.add("CPU:      " + describeCpu());
-    if (figures.settled() > 0 && !cpu.byThread().isEmpty()) {
-      lines.add("Threads:  " + describeThreads());
-    }
+    lines.addAll(costs);
     lines.add(holds() ? "PASSED: every check holds" : "FAILED: see the checks above");
     return lines;
-  }
-
-  private String describeCpu() {
-    if (figures.settled() == 0) {
-      return "no trade settled";
-    }
-    if (cpu.servers().isZero()) {
-      return String.format(
-          Locale.ROOT, "%.3f ms a trade in the driver; servers not measured", aTrade(cpu.driver()));
-    }
-    return String.format(
-        Locale.ROOT,
-        "%.3f ms a trade: %.3f in the servers and %.3f in the driver",
-        aTrade(cpu.servers().plus(cpu.driver())),
-        aTrade(cpu.servers()),
-        aTrade(cpu.driver()));
-  }
-
-  private String describeThreads() {
-    return cpu.byThread().entrySet().stream()
-        .sorted(Map.Entry.<String, Duration>comparingByValue().reversed())
-        .map(kind -> kind.getKey() + " " + Math.round(1_000 * aTrade(kind.getValue())))
-        .collect(Collectors.joining(", ", "", " microseconds a trade"));
-  }
-
-  private double aTrade(Duration used) {
-    return (double) used.toMillis() / figures.settled();
   }
 }

@@ -4,63 +4,125 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.tidewater.cli.layout.LoopPlan;
 import org.tidewater.cli.local.KeeperProcess;
 import org.tidewater.cli.local.LocalProcess;
+import org.tidewater.cli.local.NodeProcess;
+import org.tidewater.replica.port.HostId;
 
-/** The CPU time of a network's threads, by kind. Only Linux tells it, and elsewhere it is empty. */
+/** What a network's threads have used. Only Linux tells it, and elsewhere all is zero. */
 final class ThreadTimes {
   /** Linux keeps so much of a thread's name. */
   private static final int NAME_LENGTH = 15;
 
-  private static final Duration TICK = Duration.ofMillis(10);
+  private static final long TICK_NANOS = 10_000_000;
+  private static final Path MACHINE = Path.of("/proc/stat");
+  private static final Path SOCKETS = Path.of("/proc/net/dev");
 
-  // Places among the fields that follow the name in a thread's stat file.
+  // Places among the fields that follow the name in a thread's stat file, and in other lines.
   private static final int USER_TICKS = 11;
   private static final int SYSTEM_TICKS = 12;
+  private static final int IDLE_TICKS = 4;
+  private static final int DISK_WAIT_TICKS = 5;
+  private static final int STOLEN_TICKS = 8;
 
-  private final Map<Path, Long> lastTicks = new HashMap<>();
-  private final Map<String, Duration> byKind = new TreeMap<>();
+  /** A running total, in nanoseconds or bytes. */
+  sealed interface Counter {
+    record Kind(String name) implements Counter {}
 
-  /** The totals so far, with those of threads that have ended since an earlier call. */
-  Map<String, Duration> read(List<LocalProcess> processes) {
-    for (LocalProcess process : processes) {
-      process.pid().ifPresent(pid -> read(process, Path.of("/proc/" + pid + "/task")));
+    record Ran(HostId loop) implements Counter {}
+
+    record AwaitedCore(HostId loop) implements Counter {}
+
+    enum Whole implements Counter {
+      SERVERS,
+      DRIVER,
+      IDLE,
+      STOLEN,
+      WRITTEN_BYTES,
+      SENT_BYTES
     }
-    return Map.copyOf(byKind);
   }
 
-  private void read(LocalProcess process, Path tasks) {
-    try (Stream<Path> threads = Files.list(tasks)) {
+  private record Source(Path path, Counter counter) {}
+
+  private final Map<Source, Long> last = new HashMap<>();
+  private final Map<Counter, Long> totals = new HashMap<>();
+
+  /** The totals so far, with those of threads that have ended since an earlier call. */
+  Map<Counter, Long> read(List<LocalProcess> processes) {
+    for (LocalProcess process : processes) {
+      process.pid().ifPresent(pid -> read(process, Path.of("/proc/" + pid)));
+    }
+    try {
+      long idle = field(MACHINE, "cpu ", IDLE_TICKS) + field(MACHINE, "cpu ", DISK_WAIT_TICKS);
+      totals.put(Counter.Whole.IDLE, idle * TICK_NANOS);
+      totals.put(Counter.Whole.STOLEN, field(MACHINE, "cpu ", STOLEN_TICKS) * TICK_NANOS);
+      totals.put(Counter.Whole.SENT_BYTES, field(SOCKETS, "lo:", 1));
+    } catch (IOException _) {
+      // Not Linux.
+    }
+    return new HashMap<>(totals);
+  }
+
+  private void read(LocalProcess process, Path folder) {
+    try (Stream<Path> threads = Files.list(folder.resolve("task"))) {
       for (Path thread : threads.toList()) {
-        String stat = Files.readString(thread.resolve("stat"));
-        int nameEnd = stat.lastIndexOf(')');
-        String[] fields = stat.substring(nameEnd + 2).split(" ", SYSTEM_TICKS + 2);
-        long ticks = Long.parseLong(fields[USER_TICKS]) + Long.parseLong(fields[SYSTEM_TICKS]);
-        String name = stat.substring(stat.indexOf('(') + 1, nameEnd);
-        byKind.merge(
-            process instanceof KeeperProcess ? "keepers" : kindOf(process.name(), name),
-            TICK.multipliedBy(ticks - lastTicks.getOrDefault(thread, 0L)),
-            Duration::plus);
-        lastTicks.put(thread, ticks);
+        readThread(process, thread);
       }
+      note(folder, Counter.Whole.WRITTEN_BYTES, field(folder.resolve("io"), "write_bytes:", 1));
     } catch (IOException | UncheckedIOException _) {
       // The process or a thread has ended. The next reading makes up for the others.
     }
   }
 
-  /** The loops of packed processes go by their operator, and hold one tier of the network each. */
-  static String kindOf(String process, String thread) {
-    if (thread.startsWith(process.substring(0, Math.min(process.length(), NAME_LENGTH)))) {
-      if (thread.indexOf('-', process.length()) >= 0) {
-        return "disks";
+  private void readThread(LocalProcess process, Path thread) throws IOException {
+    String stat = Files.readString(thread.resolve("stat"));
+    int nameEnd = stat.lastIndexOf(')');
+    String[] fields = stat.substring(nameEnd + 2).split(" ", SYSTEM_TICKS + 2);
+    long ticks = Long.parseLong(fields[USER_TICKS]) + Long.parseLong(fields[SYSTEM_TICKS]);
+    String name = stat.substring(stat.indexOf('(') + 1, nameEnd);
+    String kind = process instanceof KeeperProcess ? "keepers" : kindOf(process.name(), name);
+    note(thread, new Counter.Kind(kind), ticks * TICK_NANOS);
+    if (process instanceof NodeProcess node) {
+      for (LoopPlan loop : node.plan().loops()) {
+        if (name.equals(shortened(loop.host().value()))) {
+          note(thread, new Counter.Ran(loop.host()), ticks * TICK_NANOS);
+          note(
+              thread,
+              new Counter.AwaitedCore(loop.host()),
+              field(thread.resolve("schedstat"), "", 1));
+        }
       }
-      return process.startsWith("rig") ? process.substring(0, process.lastIndexOf('-')) : "loops";
+    }
+  }
+
+  private void note(Path path, Counter counter, long total) {
+    Long before = last.put(new Source(path, counter), total);
+    totals.merge(counter, before == null ? total : total - before, Long::sum);
+  }
+
+  /** The number at that place in the first line that starts so. */
+  private static long field(Path file, String start, int place) throws IOException {
+    for (String line : Files.readAllLines(file)) {
+      if (line.strip().startsWith(start)) {
+        return Long.parseLong(line.strip().split("[: ]+", -1)[place]);
+      }
+    }
+    return 0;
+  }
+
+  private static String shortened(String name) {
+    return name.substring(0, Math.min(name.length(), NAME_LENGTH));
+  }
+
+  static String kindOf(String process, String thread) {
+    if (thread.startsWith(shortened(process))) {
+      return thread.indexOf('-', process.length()) >= 0 ? "disks" : "loops";
     } else if (thread.startsWith("GC ") || thread.startsWith("G1 ") || thread.startsWith("VM ")) {
       return "collectors";
     }

@@ -84,6 +84,11 @@ class BenchCommandTest {
         .content()
         .contains("csd,issuance/own,US0378331005,7,0", "fund,a/b/c/d/e,JPY,9223372036854775050,0");
     assertThat(out.resolve("omnibus.csv")).content().contains("csd,keeper,US0378331005,43");
+    assertThat(out.resolve("timeline.csv")).content().containsPattern("\n0,0,1,[0-9]+,");
+    assertThat(out.resolve("loops.csv")).content().containsPattern(",[1-9][0-9]*,[0-9]+,[1-9]");
+    assertThat(printed.toString())
+        .containsPattern("Cores: .*loops .*; driver")
+        .containsPattern("ran 0\\.[0-9]+, waited [0-9.]+, leads [1-9]");
     assertThat(out).isDirectoryNotContaining(Files::isDirectory);
     assertThat(ProcessHandle.current().descendants()).isEmpty();
   }
