@@ -210,7 +210,11 @@ public final class Bench {
   }
 
   private Summary judge(
-      Workload opening, Clients clients, Replayed replayed, Scenario scenario, @Nullable LocalNetwork local)
+      Workload opening,
+      Clients clients,
+      Replayed replayed,
+      Scenario scenario,
+      @Nullable LocalNetwork local)
       throws IOException, InterruptedException {
     FinalAnswers answers = replayed.answers();
     Trades trades = dueMillis > 0 ? workload.trades().fallingDueAt(dueMillis) : workload.trades();
@@ -270,8 +274,7 @@ public final class Bench {
             "Packing:  " + packing,
             "Set-up:   " + String.join(", ", setUp).toLowerCase(Locale.ROOT),
             "Faults:   " + replayed.faults());
-    return new Summary(
-        checks, figures, answers, costs, setting, otherWaits);
+    return new Summary(checks, figures, answers, costs, setting, otherWaits);
   }
 
   public static Connector newConnector() {

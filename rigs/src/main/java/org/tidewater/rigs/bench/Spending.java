@@ -15,7 +15,10 @@ record Spending(CpuMeter.Use use, int settled) {
     List<String> lines = new ArrayList<>();
     lines.add("CPU:      " + describeCpu());
     if (settled > 0 && !kinds().isEmpty()) {
-      lines.add("Threads:  " + byKind(kind -> format("%.0f", aTrade(kind) / 1e3)) + " microseconds a trade");
+      lines.add(
+          "Threads:  "
+              + byKind(kind -> format("%.0f", aTrade(kind) / 1e3))
+              + " microseconds a trade");
       lines.add(
           format(
               "Cores:    %s; driver %.1f; idle %.1f, stolen %.1f",

@@ -49,7 +49,12 @@ final class Timeline {
         index -> {
           Step step = steps.get(index);
           return List.of(
-              index * STEP_SECONDS, step.settledASecond, step.refused, step.p50, step.p99, step.cores);
+              index * STEP_SECONDS,
+              step.settledASecond,
+              step.refused,
+              step.p50,
+              step.p99,
+              step.cores);
         });
   }
 

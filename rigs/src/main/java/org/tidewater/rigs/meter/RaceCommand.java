@@ -24,8 +24,9 @@ public final class RaceCommand extends Subcommand {
   @Parameters(
       arity = "0..*",
       paramLabel = "OTHER",
-      description = "An unpacked release, or a checkout in which ./tidewater has run."
- + " With none, this build runs alone, as for a profiler.")
+      description =
+          "An unpacked release, or a checkout in which ./tidewater has run."
+              + " With none, this build runs alone, as for a profiler.")
   List<Path> others = List.of();
 
   @Option(
