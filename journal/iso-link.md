@@ -14,11 +14,11 @@ The API's holds name the revision that their sender saw, so a late copy undoes n
 | Tell copies by their bytes | Hold, release, hold: the third message has the bytes of the first |
 | **Read the revision, and use up the header's `BizMsgIdr` in the same log entry** | Chosen. A sese.031 needs that id for `ReqRef` in any case |
 
-The ledger already remembers, for good, the digests of requests whose copies it must turn away. So the replica logs the control and two such digests in one entry: one of the id, and one of the id with the content. The second tells a copy from a reuse.
+The ledger already remembers, for good, the digests of requests whose copies it must turn away. So the replica logs the control and three such digests in one entry: of the id, of the id with the whole message, and of the request's place in that. The second tells a copy from a reuse.
 
 It has one cost.
 
-A first copy that is held up, and is never sent again, can still arrive after its sender's next request. The API's revisions shut that out. The manual says to send a file again before any request that reverses it. An id is kept for each place in its message, so [a longer message with a used id acts in part](bugs/reused-id-acts-in-part.md).
+A first copy that is held up, and is never sent again, can still arrive after its sender's next request. The API's revisions shut that out. The manual says to send a file again before any request that reverses it.
 
 The first version logged the digests with the command that records a refused file, which the ledger refuses if a card or a rule has changed since the replica's read. The control in the same entry still acted. That was taken for a small cost, since the answer was `unknown_outcome` and the next copy kept the id. It was the very fault that the id is there to stop: with an operator changing a rule, a file of releases that was sent again lifted 25 of 50 later holds. `Command.UseUp` now keeps a digest whatever has changed.
 

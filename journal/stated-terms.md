@@ -37,8 +37,10 @@ A time was cut at its `T`, so one execution in New York's time and in UTC had tw
 
 An amendment is a whole instruction, and the form sent all that it had opened with. So it put back a hold and a priority that a colleague had changed, and dropped the party, for which it showed no field.
 The console now reads the instruction as it sends, and lays over it only the fields that changed. It sends a hold only if the user has ticked it, and a release names the revision that the user saw.
-A priority that is changed between that read and the write, a few milliseconds apart, is still undone. To close that, the ledger must take an amendment with no priority as leaving it alone.
+A priority that was changed between that read and the write, a few milliseconds apart, was still undone. So an amendment can now name the `priority_revision` that its sender saw, and the ledger keeps a later priority. To take a missing priority as "leave it" would have been simpler, but 0.5.0's manual says that an amendment sets the priority, and a look-up leaves out a priority of 0. The revision is no term: if a look-up gave it back, a program that copied the terms and changed the priority would be ignored.
 
 ## Names with a stroke
 
 Unicode does not split the stroke off ø, ł or đ, so those names differed from their plain spelling. A second, looser look-up of cards would have changed nothing stored, but would have left tickets wrong. So the one key of a name changed. A ticket that 0.5.0 issued with such a name is refused until it is fetched again.
+
+Books of 0.5.0 may hold two counterparties whose names now have one key, and the later one got the other's instructions. The upgrade could have refused such books, but what a release stored must open. So such a name is looked up with its strokes, for as long as both have a card (`StruckNamesTest`). No other name pays for that.

@@ -8,8 +8,6 @@ Each is open, and none has a test yet.
 | `lost` lists an amended instruction whose legs the operator allocated | Seen on real processes | The books have only the old terms, which the legs do not fit | Hold such a row, with a note |
 | `lost` drops a later priority, and guards a reference that starts with `=` | Seen | It writes the stored order, for a spreadsheet | Write the priority that the ending has |
 | A counterparty on 0.5.0 stays matched | Seen. Its cancel was not tried | That release heeds a denial only after its own cancel | None but its upgrade |
-| The console's Amend can undo a priority | Read | An amendment always states one, and bears no revision of it | Let an amendment leave it out |
-| Stored names that differ only in a stroke collide | Read | They now have one key | Have `upgrade` refuse such books, and name the two |
 
 Smaller ones:
 

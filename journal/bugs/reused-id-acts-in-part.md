@@ -11,12 +11,12 @@ Each answer is true of its request, and no copy of a request acts twice.
 
 ## Cause
 
-`MessageIds` keeps an id for each place in a message, since a long message takes several log entries and a copy must go on where the first stopped. A place that the first message did not have is still free.
+`MessageIds` kept an id for each place in a message, since a long message takes several log entries and a copy must go on where the first stopped. A place that the first message did not have was still free.
 
 ## Fix
 
-Open. Keep a digest of the whole message with its first request, and reject every request of a message whose id has another digest. Until then, give each message an id of its own.
+The ledger keeps three digests: of the id, of the id with all that the message asks, and of that with the request's place. A message whose id is used, and whose second digest is not, is rejected whole.
 
 ## Test
 
-There is none yet.
+`MessagesTest.noRequestOfALongerMessageWithAUsedIdActs`, in one file and in two.

@@ -16,10 +16,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.command.Until;
@@ -40,6 +42,27 @@ class AmendmentsTest extends NamedDesks {
     hold(sale, false);
     net.pass(10_000);
     assertAll(Status.SETTLED, sale, purchase);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 9", "1, 4", "-1, 4"})
+  void aPriorityStaysIfTheAmendmentNamesAnEarlierRevision(long seen, int priority) {
+    Handle sale = sale().shares(11).send();
+    net.apply(
+        "alpha",
+        new Control.Prioritise(TestNetwork.CLIENT, sale.first.reference(), 9, Revision.FIRST));
+    Draft next =
+        sale().with(draft -> {
+          draft.priority = 4;
+          draft.priorityRevision = new Revision(seen);
+        });
+
+    next.amend(sale, 1);
+    net.restoreTwin("alpha");
+
+    assertThat(sale.now().standing().priority()).isEqualTo(priority);
+    next.priorityRevision = Revision.ANY;
+    assertThat(next.amend(sale, 1)).as("a copy").isInstanceOf(Result.Accepted.class);
   }
 
   @Test

@@ -18,6 +18,7 @@ import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
@@ -77,6 +78,7 @@ abstract class NamedDesks {
     int amendment;
     long allegement;
     boolean held;
+    Revision priorityRevision = Revision.ANY;
 
     Draft(String ledger, Side side, String counterparty) {
       this.ledger = ledger;
@@ -107,7 +109,7 @@ abstract class NamedDesks {
 
     Order.Settle order() {
       ByName byName =
-          new ByName(id == null ? null : new CommonId(id), tradeDay, amendment, allegement);
+          new ByName(id == null ? null : new CommonId(id), tradeDay, amendment, allegement, priorityRevision);
       return new Order.Settle(side, shares, cash, until, Scope.NETWORK, priority, null)
           .deferred(fromMillis, held)
           .ending(Until.decode(until, SettlementDate.utc(fromMillis), Ticket.LEVEL))

@@ -43,6 +43,21 @@ class ConsoleAmendTest extends ConsoleFixture {
   }
 
   @Test
+  void soDoesAPriorityThatIsSetWhileTheAmendmentIsOnItsWay() {
+    openAmend(byName("raced"));
+    browser.fill("#instruct", "amount", "77");
+    intercept("/instructions\\?after_refusal", "(window.isOnItsWay = true, gate.then(send))");
+    browser.click("#instruct", "Instruct");
+    browser.eventually(
+        () -> assertThat(browser.driver.executeScript("return window.isOnItsWay")).isEqualTo(true));
+    live.succeed("prioritise --ledger alder raced 9");
+    letGo();
+
+    browser.sees("#detail", "77.00");
+    assertThat(stateOf("raced").priority()).isEqualTo(9);
+  }
+
+  @Test
   void whatTheFormDoesNotShowStays() {
     InstructionRequest before =
         openAmend(

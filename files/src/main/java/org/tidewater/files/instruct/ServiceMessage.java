@@ -7,9 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.InstructionRequest.Side;
+import org.tidewater.api.text.Tokens;
 import org.tidewater.files.Problems;
 import org.tidewater.files.iso.Checklist;
 import org.tidewater.files.iso.Element;
@@ -71,17 +73,34 @@ final class ServiceMessage {
   List<ServiceRequest> requests() {
     requireNonNull(ELEMENTS.get(kind)).check(message, (path, why) -> faults.add(path + " " + why));
     Terms terms = terms();
-    List<ServiceRequest> requests = new ArrayList<>();
-    for (Element part : parts()) {
-      requests.add(new ServiceRequest(id, requests.size(), reference(part), terms, asks(part)));
-    }
-    if (faults.isEmpty()) {
-      return requests;
-    }
-    Asks unfit = new ServiceRequest.Unfit(kind, faults.getFirst());
-    return requests.stream()
-        .map(one -> new ServiceRequest(id, one.place(), one.reference(), terms, unfit))
+    List<Element> parts = parts();
+    List<String> references = parts.stream().map(this::reference).toList();
+    List<Asks> asked = parts.stream().map(this::asks).toList();
+    String digest = digest(references, asked, terms);
+    return IntStream.range(0, parts.size())
+        .mapToObj(place ->
+            new ServiceRequest(
+                id,
+                digest,
+                place,
+                references.get(place),
+                terms,
+                faults.isEmpty() ? asked.get(place) : new ServiceRequest.Unfit(kind, faults.getFirst())))
         .toList();
+  }
+
+  /** It may never be spelt another way. */
+  private static String digest(List<String> references, List<Asks> asked, Terms terms) {
+    StringBuilder text = new StringBuilder().append(terms.account());
+    for (int place = 0; place < asked.size(); place++) {
+      text.append('\0').append(references.get(place)).append('\0');
+      if (asked.get(place) instanceof ServiceRequest.Hold(boolean held)) {
+        text.append(held);
+      } else if (asked.get(place) instanceof ServiceRequest.Prioritise(int priority)) {
+        text.append(priority);
+      }
+    }
+    return Tokens.sha256(text.toString());
   }
 
   private List<Element> parts() {

@@ -10,11 +10,12 @@ import org.tidewater.api.json.InstructionRequest;
  * A message, or one part of it, about an instruction that was sent before.
  *
  * @param messageId from its business header
+ * @param messageDigest of all that its message asks. Ledgers store what is made from it
  * @param place among the requests of its message, from 0
  * @param stated the terms that it says the instruction has
  */
 public record ServiceRequest(
-    @Nullable String messageId, int place, String reference, Terms stated, Asks asks) {
+    @Nullable String messageId, String messageDigest, int place, String reference, Terms stated, Asks asks) {
   /** Each is null if the message does not state it. */
   public record Terms(
       InstructionRequest.@Nullable Side side,

@@ -244,7 +244,9 @@ public sealed interface Order {
     /** Also the same before and after its ledger has added its route's level. */
     @Override
     public Settle simplified() {
-      return (level != Ticket.LEVEL ? atLevel(Ticket.LEVEL) : this).rescaled(Asset::inWholeUnits);
+      Settle terms = amendment() == 0 ? this : named(names.seeing(Revision.ANY));
+      return (level != Ticket.LEVEL ? terms.atLevel(Ticket.LEVEL) : terms)
+          .rescaled(Asset::inWholeUnits);
     }
 
     private boolean means(Settle other) {

@@ -19,10 +19,15 @@ import org.tidewater.protocol.value.PartyName;
  * it, and so get its open trades. Once all of those are revoked, its names are free for others.
  */
 final class CardIndex {
+  /** In place of a number, for a name that several have but for a stroke, as 0.5.0 allowed. */
+  private static final int SHARED = 0xffff;
+
   private final Post post;
 
   /** Of those that have a card. */
   private final Names names;
+
+  private final ContactsByText holders = new ContactsByText();
 
   /** Of those that have none. */
   private final ContactsByText formerNames = new ContactsByText();
@@ -45,7 +50,9 @@ final class CardIndex {
   /** Or 0. A name that no card has now means the last counterparty to have had it. */
   int numberOf(PartyName name) {
     int number = names.numberOf(name);
-    if (number != 0) {
+    if (number == SHARED) {
+      return holderAsSpelt(name).map(holder -> holder.number).orElse(0);
+    } else if (number != 0) {
       return number;
     }
     SequencedCollection<Contact> former = formerNames.with(name.key());
@@ -130,8 +137,19 @@ final class CardIndex {
   }
 
   private @Nullable Contact holderOf(PartyName name) {
-    int number = names.numberOf(name);
-    return number == 0 ? null : post.contact(number);
+    return holderAsSpelt(name).or(() -> holders.with(name.key()).stream().findFirst()).orElse(null);
+  }
+
+  private Optional<Contact> holderAsSpelt(PartyName name) {
+    String spelling = name.keyWithStrokes();
+    return holders.with(name.key()).stream()
+        .filter(one -> one.names.stream().map(PartyName::keyWithStrokes).anyMatch(spelling::equals))
+        .findFirst();
+  }
+
+  private void renumber(PartyName name) {
+    SequencedCollection<Contact> all = holders.with(name.key());
+    names.put(name, all.isEmpty() ? 0 : all.size() == 1 ? all.getFirst().number : SHARED);
   }
 
   /**
@@ -164,7 +182,8 @@ final class CardIndex {
     if (contact.keys.isEmpty()) {
       contact.names.forEach(name -> formerNames.add(name.key(), contact));
     } else {
-      contact.names.forEach(name -> names.put(name, contact.number));
+      contact.names.forEach(name -> holders.add(name.key(), contact));
+      contact.names.forEach(this::renumber);
       otherLedgerName(contact).ifPresent(key -> ledgers.add(key, contact));
     }
   }
@@ -176,7 +195,8 @@ final class CardIndex {
     if (contact.keys.isEmpty()) {
       contact.names.forEach(name -> formerNames.remove(name.key(), contact));
     } else {
-      contact.names.forEach(name -> names.put(name, 0));
+      contact.names.forEach(name -> holders.remove(name.key(), contact));
+      contact.names.forEach(this::renumber);
       otherLedgerName(contact).ifPresent(key -> ledgers.remove(key, contact));
     }
   }

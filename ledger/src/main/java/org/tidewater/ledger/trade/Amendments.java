@@ -71,9 +71,12 @@ record Amendments(Parties parties, PastRefusals refusals) {
     Order.Settle before = old.order();
     int original = before.amendment() == 0 ? PastRefusals.contentOf(before) : old.original();
     HoldState hold = order.held() ? old.hold().heldBy(sender) : old.hold();
+    Revision seen = requireNonNull(order.byName()).priorityRevision();
+    boolean setsPriority = seen.equals(Revision.ANY) || seen.equals(old.priorityRevision());
     Inheritance inheritance =
         new Inheritance(
             old.firstInstructedMillis(),
+            setsPriority ? order.priority() : old.priority(),
             old.priorityRevision().next(),
             parties.days().handOver(old));
 
@@ -92,9 +95,10 @@ record Amendments(Parties parties, PastRefusals refusals) {
   }
 
   private record Inheritance(
-      long instructedMillis, Revision priorityRevision, EarlierVersions earlier) {
+      long instructedMillis, int priority, Revision priorityRevision, EarlierVersions earlier) {
     void giveTo(PartyRow row) {
       row.noteInstructed(instructedMillis);
+      row.setPriority(priority);
       row.setPriorityRevision(priorityRevision);
       row.follow(earlier);
     }

@@ -54,12 +54,21 @@ public record PartyName(String value) {
     return new ByteReader(Sha256.newDigest().digest(text.toArray())).readInt() | 1;
   }
 
+  /** As {@link #key}, but for strokes. Up to 0.5.0 those told two names apart. */
+  public String keyWithStrokes() {
+    return key(value, true);
+  }
+
   public static String key(String name) {
+    return key(name, false);
+  }
+
+  private static String key(String name, boolean keepsStrokes) {
     char[] chars = (isAscii(name) ? name : Normalizer.normalize(name, Form.NFKD)).toCharArray();
     int kept = 0;
     for (char c : chars) {
       if (isSignificant(c)) {
-        chars[kept++] = c < 0xc0 ? c : unstruck(c);
+        chars[kept++] = c < 0xc0 || keepsStrokes ? c : unstruck(c);
       }
     }
     String letters = new String(chars, 0, kept).toUpperCase(Locale.ROOT);

@@ -49,7 +49,8 @@ export class Amendment {
   async send(typed, terms) {
     const now = await beforeSending(this.#read());
     if (numberOf(now) === numberOf(this.#seen)) {
-      this.#sent = { typed, terms: this.#over(now, typed, terms) };
+      const seen = typed.priority === this.shown.priority ? now.priority_revision : undefined;
+      this.#sent = { typed, terms: this.#over(now, typed, terms), query: { priority_revision: seen } };
     } else if (JSON.stringify(typed) !== JSON.stringify(this.#sent?.typed)) {
       throw overtaken();
     }
@@ -93,7 +94,7 @@ export class Amendment {
   }
 
   async #post() {
-    return this.#ledger.post('instructions', await this.#ledger.newTry(), this.#sent.terms)
+    return this.#ledger.post('instructions', { ...await this.#ledger.newTry(), ...this.#sent.query }, this.#sent.terms)
       .catch((error) => Promise.reject(CONFLICTS.includes(error.code) ? overtaken() : error));
   }
 }

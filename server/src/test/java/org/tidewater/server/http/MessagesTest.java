@@ -12,6 +12,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.files.iso.Writer;
@@ -59,6 +61,26 @@ class MessagesTest {
 
     assertThat(send(release)).singleElement().asString().contains("<Rjctd>", "REFE");
     assertThat(client.lookUp("one").join().held()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noRequestOfALongerMessageWithAUsedIdActs(boolean inOneFile) throws Exception {
+    send(modify("h", "two", HOLD));
+    String first = modify("M-1", "one", HOLD);
+    String longer =
+        first.replace(
+            "</ReqDtls>",
+            "</ReqDtls><ReqDtls><Ref><AcctOwnrTxId>two</AcctOwnrTxId></Ref>%s</ReqDtls>"
+                .formatted(RELEASE));
+    if (!inOneFile) {
+      send(first);
+    }
+
+    assertThat(send(inOneFile ? first + longer : longer).stream().skip(inOneFile ? 1 : 0))
+        .hasSize(2)
+        .allSatisfy(answer -> assertThat(answer).contains("<Rjctd>", "REFE"));
+    assertThat(client.lookUp("two").join().held()).isTrue();
   }
 
   @Test

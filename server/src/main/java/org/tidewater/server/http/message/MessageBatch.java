@@ -66,11 +66,10 @@ final class MessageBatch {
     boolean areQueries = left.getFirst().kind() == Kind.QUERY;
     this.consistency = areQueries ? ofQueries : Consistency.AS_IT_STANDS;
     Set<String> references = new HashSet<>();
-    Set<String> messages = new HashSet<>();
     for (ServiceRequest next : left.subList(0, Math.min(MOST, left.size()))) {
       if ((next.kind() == Kind.QUERY) != areQueries
           || !references.add(next.reference())
-          || (MessageIds.isKept(next) && !messages.add(next.place() + " " + next.messageId()))) {
+          || requests.stream().anyMatch(earlier -> MessageIds.mayClash(earlier, next))) {
         break;
       }
       requests.add(next);
@@ -172,7 +171,7 @@ final class MessageBatch {
     if (request.asks() instanceof ServiceRequest.Unfit unfit) {
       return new ServiceAnswer.Rejected(request, "OTHR", unfit.why());
     } else if (use == MessageIds.Use.BY_ANOTHER) {
-      return new ServiceAnswer.Rejected(request, "REFE", "another request had this BizMsgIdr");
+      return new ServiceAnswer.Rejected(request, "REFE", "another message had this BizMsgIdr");
     }
     boolean findsNothing =
         state == null
@@ -242,7 +241,7 @@ final class MessageBatch {
   /** Returns the results of the controls, once the ledger has the ids that are {@code unused}. */
   private List<Result> submit(List<Control> controls, List<ServiceRequest> unused) {
     List<Command.Request> entry = new ArrayList<>(controls);
-    unused.forEach(request -> entry.addAll(ids.usingUp(request)));
+    entry.addAll(ids.usingUp(unused));
     if (entry.isEmpty()) {
       return List.of();
     }

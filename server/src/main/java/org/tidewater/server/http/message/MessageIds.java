@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.tidewater.files.iso.ServiceRequest;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.ClientId;
@@ -23,20 +24,34 @@ record MessageIds(ClientId client) {
   }
 
   Use useOf(ServiceRequest request, LedgerReader books) {
-    if (!isKept(request) || !books.wasTurnedAway(client, digest(id(request)), 0)) {
+    if (!isKept(request) || !isUsed(id(request), books)) {
       return Use.NONE;
+    } else if (!isUsed(message(request), books)) {
+      return Use.BY_ANOTHER;
     }
-    return books.wasTurnedAway(client, digest(content(request)), 0)
-        ? Use.BY_A_COPY
-        : Use.BY_ANOTHER;
+    // A long message takes several entries, and its copy goes on where it stopped.
+    return isUsed(place(request), books) ? Use.BY_A_COPY : Use.NONE;
   }
 
-  List<Command.UseUp> usingUp(ServiceRequest request) {
-    return isKept(request)
-        ? List.of(
-            new Command.UseUp(client, digest(id(request))),
-            new Command.UseUp(client, digest(content(request))))
-        : List.of();
+  private boolean isUsed(String name, LedgerReader books) {
+    return books.wasTurnedAway(client, digest(name), 0);
+  }
+
+  List<Command.UseUp> usingUp(List<ServiceRequest> requests) {
+    return requests.stream()
+        .filter(MessageIds::isKept)
+        .flatMap(request -> Stream.of(id(request), message(request), place(request)))
+        .distinct()
+        .map(name -> new Command.UseUp(client, digest(name)))
+        .toList();
+  }
+
+  /** Whether the books must have the first, before they can say what the second's id is used by. */
+  static boolean mayClash(ServiceRequest first, ServiceRequest second) {
+    return isKept(first)
+        && isKept(second)
+        && id(first).equals(id(second))
+        && (first.place() == second.place() || !message(first).equals(message(second)));
   }
 
   /** No later request undoes a cancel, and a malformed one never acts. */
@@ -45,18 +60,17 @@ record MessageIds(ClientId client) {
         || request.asks() instanceof ServiceRequest.Prioritise;
   }
 
+  /** The ledger stores the digests of these three, so they may never be spelt another way. */
   private static String id(ServiceRequest request) {
-    return "sese.030\n" + request.place() + "\n" + request.messageId();
+    return "sese.030\n" + request.messageId();
   }
 
-  /** The ledger stores its digest, so it may never be spelt another way. */
-  private static String content(ServiceRequest request) {
-    String change =
-        request.asks() instanceof ServiceRequest.Prioritise(int priority)
-            ? "priority " + priority
-            : "held " + ((ServiceRequest.Hold) request.asks()).held();
-    return String.join(
-        "\n", id(request), request.reference(), change, "" + request.stated().account());
+  private static String message(ServiceRequest request) {
+    return request.messageDigest() + "\n" + id(request);
+  }
+
+  private static String place(ServiceRequest request) {
+    return request.place() + "\n" + message(request);
   }
 
   private static String digest(String text) {

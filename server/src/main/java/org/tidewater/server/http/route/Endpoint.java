@@ -232,7 +232,8 @@ public enum Endpoint {
 
   public List<String> parameters() {
     return switch (this) {
-      case INSTRUCT, INSTRUCT_BATCH, CLAIM, CLAIM_BATCH -> List.of(Wire.AFTER_REFUSAL);
+      case INSTRUCT -> List.of(Wire.AFTER_REFUSAL, "priority_revision");
+      case INSTRUCT_BATCH, CLAIM, CLAIM_BATCH -> List.of(Wire.AFTER_REFUSAL);
       case ADD_CARD, ADD_CARDS, REVOKE_CARDS, ROTATE_CARD, RETIRE_CARDS ->
           List.of(Wire.AFTER_REFUSAL);
       case MOVE_BATCH, ISSUE_BATCH, REDEEM_BATCH -> List.of(Wire.AFTER);

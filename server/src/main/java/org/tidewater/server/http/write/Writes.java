@@ -16,12 +16,14 @@ import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tag;
 import org.tidewater.replica.seal.LedgerKey;
 import org.tidewater.replica.seal.Secrets;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.translate.ApprovalViews;
+import org.tidewater.server.translate.Fields;
 import org.tidewater.server.translate.Orders;
 
 /** The writes that may come in a batch, and the secrets that they need. */
@@ -82,6 +84,7 @@ public final class Writes {
         request -> {
           Caller caller = request.caller();
           long afterRefusal = request.number(Wire.AFTER_REFUSAL, 0, Long.MAX_VALUE, 0);
+          long priority = request.number("priority_revision", 0, Integer.MAX_VALUE, -1);
           Secrets own =
               secrets.computeIfAbsent(caller.replica().name(), keys.andThen(Secrets::new));
           return document ->
@@ -89,9 +92,18 @@ public final class Writes {
                   own,
                   caller.client(),
                   Orders.reference(references.apply(document)),
-                  orders.apply(document, caller),
+                  seeing(priority, orders.apply(document, caller)),
                   afterRefusal);
         });
+  }
+
+  private static Order seeing(long priorityRevision, Order order) {
+    if (priorityRevision < 0) {
+      return order;
+    } else if (order instanceof Order.Settle amendment && order.amendment() > 0) {
+      return amendment.named(amendment.names().seeing(new Revision(priorityRevision)));
+    }
+    throw Fields.invalid("priority_revision", "this is only for an amendment");
   }
 
   Command.Instruct instruct(
