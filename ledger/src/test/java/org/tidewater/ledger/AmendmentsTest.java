@@ -52,10 +52,11 @@ class AmendmentsTest extends NamedDesks {
         "alpha",
         new Control.Prioritise(TestNetwork.CLIENT, sale.first.reference(), 9, Revision.FIRST));
     Draft next =
-        sale().with(draft -> {
-          draft.priority = 4;
-          draft.priorityRevision = new Revision(seen);
-        });
+        sale()
+            .with(draft -> {
+              draft.priority = 4;
+              draft.priorityRevision = new Revision(seen);
+            });
 
     next.amend(sale, 1);
     net.restoreTwin("alpha");

@@ -109,7 +109,12 @@ abstract class NamedDesks {
 
     Order.Settle order() {
       ByName byName =
-          new ByName(id == null ? null : new CommonId(id), tradeDay, amendment, allegement, priorityRevision);
+          new ByName(
+              id == null ? null : new CommonId(id),
+              tradeDay,
+              amendment,
+              allegement,
+              priorityRevision);
       return new Order.Settle(side, shares, cash, until, Scope.NETWORK, priority, null)
           .deferred(fromMillis, held)
           .ending(Until.decode(until, SettlementDate.utc(fromMillis), Ticket.LEVEL))

@@ -85,7 +85,9 @@ final class ServiceMessage {
                 place,
                 references.get(place),
                 terms,
-                faults.isEmpty() ? asked.get(place) : new ServiceRequest.Unfit(kind, faults.getFirst())))
+                faults.isEmpty()
+                    ? asked.get(place)
+                    : new ServiceRequest.Unfit(kind, faults.getFirst())))
         .toList();
   }
 

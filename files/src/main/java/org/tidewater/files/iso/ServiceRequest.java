@@ -15,7 +15,12 @@ import org.tidewater.api.json.InstructionRequest;
  * @param stated the terms that it says the instruction has
  */
 public record ServiceRequest(
-    @Nullable String messageId, String messageDigest, int place, String reference, Terms stated, Asks asks) {
+    @Nullable String messageId,
+    String messageDigest,
+    int place,
+    String reference,
+    Terms stated,
+    Asks asks) {
   /** Each is null if the message does not state it. */
   public record Terms(
       InstructionRequest.@Nullable Side side,

@@ -57,7 +57,11 @@ public record PartyNames(
     }
     ByName seen =
         new ByName(
-            byName.commonId(), byName.tradeDay(), byName.amendment(), byName.allegement(), priority);
+            byName.commonId(),
+            byName.tradeDay(),
+            byName.amendment(),
+            byName.allegement(),
+            priority);
     return new PartyNames(party, counterparty, seen, ledgers, replyKey);
   }
 
