@@ -6,8 +6,6 @@ Each is open, and none has a test yet.
 |---|---|---|---|
 | A settled trade is taken again with a later deadline | Read, from the tests that were deleted | A guess's hash depends on its deadline, and the holds on look-alikes went with the quarantine | Refuse a new instruction whose pair and common id fit an unclaimed settlement |
 | A counterparty on 0.5.0 stays matched | Seen. Its cancel was not tried | That release heeds a denial only after its own cancel | None but its upgrade |
-| The console's Amend can undo a priority | Read | An amendment always states one, and bears no revision of it | Let an amendment leave it out |
-| Stored names that differ only in a stroke collide | Read | They now have one key | Have `upgrade` refuse such books, and name the two |
 
 Smaller ones:
 
