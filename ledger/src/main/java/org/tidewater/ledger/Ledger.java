@@ -1,6 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.posting.LostSpans;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +39,7 @@ import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.oversight.Proposals;
 import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.posting.AccountHistory;
+import org.tidewater.ledger.posting.LostSpans;
 import org.tidewater.ledger.posting.Postings;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.relay.Relay;
@@ -412,7 +412,8 @@ public final class Ledger implements StateMachine {
   }
 
   private Instruction explain(ClientId client, Instruction whole, Subtree viewer) {
-    if (whole.asLost() != null && parts.reception.lostWork().hasSettled(client, whole.reference())) {
+    if (whole.asLost() != null
+        && parts.reception.lostWork().hasSettled(client, whole.reference())) {
       return whole.settledOtherwise();
     }
     return shortfalls().explain(parts.reception.withNearMiss(client, whole, viewer));

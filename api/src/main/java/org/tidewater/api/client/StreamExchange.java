@@ -1,9 +1,9 @@
 package org.tidewater.api.client;
 
-import java.io.IOException;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 

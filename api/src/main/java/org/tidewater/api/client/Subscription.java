@@ -213,7 +213,9 @@ public final class Subscription implements AutoCloseable {
       drop();
       session.failed(replica);
       if (session.options().retries()) {
-        session.later(Subscription.this::open, Math.max(leastWaitMillis, session.backoffMillis(++failedAttempts)));
+        session.later(
+            Subscription.this::open,
+            Math.max(leastWaitMillis, session.backoffMillis(++failedAttempts)));
       } else {
         fail(new ApiException(ErrorCode.UNAVAILABLE, null, String.valueOf(cause.getMessage())));
       }

@@ -1,8 +1,8 @@
 package org.tidewater.api.json;
 
-import java.util.stream.Collectors;
-import java.util.List;
 import java.time.Instant;
+import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * The latest loss that a ledger's operator has accepted.

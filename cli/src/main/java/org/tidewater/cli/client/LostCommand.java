@@ -1,7 +1,5 @@
 package org.tidewater.cli.client;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Gatherers;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
@@ -10,6 +8,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.InstructionFilter;
 import org.tidewater.api.client.LedgerClient;
@@ -126,7 +126,8 @@ public final class LostCommand extends LedgerCommand {
         .toList();
   }
 
-  private static CompletableFuture<InstructionState> lookUp(LedgerClient client, InstructionState state) {
+  private static CompletableFuture<InstructionState> lookUp(
+      LedgerClient client, InstructionState state) {
     return client.desk().of(state.client()).lookUp(state.reference(), Consistency.AS_IT_STANDS);
   }
 

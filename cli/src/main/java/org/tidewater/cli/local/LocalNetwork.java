@@ -1,9 +1,9 @@
 package org.tidewater.cli.local;
 
-import java.io.Serial;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.Serial;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,7 +49,10 @@ public final class LocalNetwork implements AutoCloseable {
     @Serial private static final long serialVersionUID = 1;
 
     private Halted(LedgerName ledger) {
-      super(ledger + " is halted, since every disk lacks work that it once held; run next-step --ledger " + ledger);
+      super(
+          ledger
+              + " is halted, since every disk lacks work that it once held; run next-step --ledger "
+              + ledger);
     }
   }
 

@@ -78,7 +78,8 @@ public final class UpCommand implements Callable<Integer> {
         network.startAndAwait(System.out::println);
       } catch (LocalNetwork.Halted e) {
         network.detach();
-        throw new IOException(e.getMessage() + folder.asArgument() + ". The processes are left running", e);
+        throw new IOException(
+            e.getMessage() + folder.asArgument() + ". The processes are left running", e);
       }
       // An operator that has joined has its own folder, and does not know the network's shape.
       if (Files.exists(files.topologyFile())) {

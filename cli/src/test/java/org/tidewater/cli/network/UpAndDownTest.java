@@ -1,9 +1,5 @@
 package org.tidewater.cli.network;
 
-import org.tidewater.cli.local.NodeProcess;
-import org.tidewater.cli.live.CommandRun;
-import org.tidewater.cli.layout.KeeperFolder;
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -15,13 +11,17 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.api.client.BalanceRequest;
 import org.tidewater.api.client.Connector;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.cli.Tidewater;
+import org.tidewater.cli.layout.KeeperFolder;
 import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.live.CommandRun;
 import org.tidewater.cli.local.LocalNetwork;
+import org.tidewater.cli.local.NodeProcess;
 import org.tidewater.cli.manual.Overtaking;
 import org.tidewater.cli.manual.Terminal;
 import org.tidewater.protocol.value.LedgerName;
@@ -76,7 +76,9 @@ class UpAndDownTest {
 
     assertThat(up.exitCode()).isOne();
     assertThat(up.err()).contains("alder is halted", "next-step --ledger alder --dir");
-    assertThat(CommandRun.of(List.of("next-step", "--ledger", "alder", "--dir", network().toString())).out())
+    assertThat(
+            CommandRun.of(List.of("next-step", "--ledger", "alder", "--dir", network().toString()))
+                .out())
         .contains("alder is halted", "recover");
   }
 

@@ -1,8 +1,6 @@
 package org.tidewater.cli.operate;
 
 import static java.util.Objects.requireNonNull;
-import org.tidewater.api.json.Loss;
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.cli.live.LiveNetwork.ACCOUNT;
 import static org.tidewater.cli.live.LiveNetwork.ALDER;
@@ -18,6 +16,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,6 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.Loss;
 import org.tidewater.api.json.Matching;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Settings;
@@ -143,7 +143,8 @@ class LostDeskTest {
     live.succeed("suspense allocate --ledger alder --to " + ACCOUNT + " " + hash);
     LiveNetwork.await("both have ended", () -> live.run("lost --ledger alder").exitCode() == 0);
 
-    assertThat(live.succeed("lost --ledger alder")).containsOnlyOnce("an amendment of it has settled");
+    assertThat(live.succeed("lost --ledger alder"))
+        .containsOnlyOnce("an amendment of it has settled");
     assertThat(instructLostBut("none"))
         .containsPattern("amended-anew +held")
         .containsPattern("open-anew +pending");

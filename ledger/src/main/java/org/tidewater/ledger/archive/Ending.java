@@ -1,7 +1,7 @@
 package org.tidewater.ledger.archive;
 
-import org.tidewater.ledger.command.AsLost;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.AsLost;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
@@ -38,18 +38,7 @@ public record Ending(
   public static Ending local(Reference reference, Order order, Status status, ByteWriter scratch) {
     byte[] stored = StoredOrder.encode(reference, order, scratch);
     return new Ending(
-        reference,
-        stored,
-        1,
-        null,
-        false,
-        0,
-        status,
-        false,
-        null,
-        null,
-        null,
-        SettlementDate.NONE);
+        reference, stored, 1, null, false, 0, status, false, null, null, null, SettlementDate.NONE);
   }
 
   @Nullable HashLock usedHash() {

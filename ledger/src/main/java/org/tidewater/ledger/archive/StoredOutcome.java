@@ -1,10 +1,10 @@
 package org.tidewater.ledger.archive;
 
-import org.tidewater.ledger.command.AsLost;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Abridgement;
+import org.tidewater.ledger.command.AsLost;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Milestones;

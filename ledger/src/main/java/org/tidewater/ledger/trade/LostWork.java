@@ -1,7 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.ClientId;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -11,7 +9,9 @@ import java.util.stream.Stream;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.Allocation;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Testimony;

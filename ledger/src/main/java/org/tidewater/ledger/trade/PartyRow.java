@@ -1,8 +1,8 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.command.AsLost;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Ending;
+import org.tidewater.ledger.command.AsLost;
 import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Revision;

@@ -1,7 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.ClientId;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -10,6 +8,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.rebuild.Searches;

@@ -69,7 +69,10 @@ public final class Conditions {
             Instant.ofEpochMilli(loss.untilMillis()),
             ledger.lostSpans().spans().stream()
                 .filter(span -> span.fromMillis() < loss.fromMillis())
-                .map(span -> new Loss.Span(Instant.ofEpochMilli(span.fromMillis()), Instant.ofEpochMilli(span.untilMillis())))
+                .map(span ->
+                    new Loss.Span(
+                        Instant.ofEpochMilli(span.fromMillis()),
+                        Instant.ofEpochMilli(span.untilMillis())))
                 .toList());
   }
 

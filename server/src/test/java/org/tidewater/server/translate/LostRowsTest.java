@@ -99,8 +99,7 @@ class LostRowsTest {
     return InstructionRequest.deliver(reference, DEADLINE).block(SHARES, TWO_FUNDS);
   }
 
-  private static ByteArrayOutputStream fileOf(List<InstructionRequest> lost)
-      throws IOException {
+  private static ByteArrayOutputStream fileOf(List<InstructionRequest> lost) throws IOException {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     LostRows.write(lost.stream().map(terms -> new LostRows.Lost(terms, "a note")).toList(), file);
     return file;
