@@ -1,6 +1,7 @@
 package org.tidewater.ledger.archive;
 
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.AsLost;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
@@ -28,7 +29,7 @@ public record Ending(
     long deadlineMillis,
     Status status,
     boolean cancelRequested,
-    boolean lostOnHold,
+    @Nullable AsLost asLost,
     @Nullable Milestones timeline,
     @Nullable Match match,
     SettlementDate takersDate) {
@@ -37,18 +38,7 @@ public record Ending(
   public static Ending local(Reference reference, Order order, Status status, ByteWriter scratch) {
     byte[] stored = StoredOrder.encode(reference, order, scratch);
     return new Ending(
-        reference,
-        stored,
-        1,
-        null,
-        false,
-        0,
-        status,
-        false,
-        false,
-        null,
-        null,
-        SettlementDate.NONE);
+        reference, stored, 1, null, false, 0, status, false, null, null, null, SettlementDate.NONE);
   }
 
   @Nullable HashLock usedHash() {
