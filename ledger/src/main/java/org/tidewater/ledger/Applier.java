@@ -126,6 +126,9 @@ final class Applier {
     link.acknowledge(delivery.acknowledged());
     long position = link.received();
     int count = delivery.messages().size();
+    if (position == 0) {
+      parts.context.levels().noteFirstUse();
+    }
     for (int i = count - link.accept(delivery.firstPosition(), count); i < count; i++) {
       parts.context.setMessagePosition(++position);
       parts.rebuild.noteHeard(link);

@@ -53,7 +53,7 @@ class BidTest {
   }
 
   private List<String> transcript() {
-    return net.hops.stream().map(Hop::toString).toList();
+    return net.work().stream().map(Hop::toString).toList();
   }
 
   private <M extends Message> M first(Class<M> type) {

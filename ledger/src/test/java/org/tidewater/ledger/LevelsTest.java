@@ -5,6 +5,7 @@ import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
@@ -22,6 +23,7 @@ import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Ticket;
+import org.tidewater.protocol.value.Tree;
 
 /** Ledgers of two releases, of which the later has a kind of transfer that the earlier lacks. */
 class LevelsTest {
@@ -34,6 +36,7 @@ class LevelsTest {
   private final TestNetwork net = TestNetwork.ofTheFirstLevel();
 
   LevelsTest() {
+    net.promises = false;
     net.fund("alpha", SHARE, 100);
     net.fund("beta", EURO, 5_000);
   }
@@ -169,12 +172,35 @@ class LevelsTest {
   @Test
   void aRouteRisesOnlyOnceItsLevelIsPromised() {
     String[] route = {"M", "C", "cust1", "bank1", "alpha"};
+    net.fund("alpha", EURO, 1);
+    net.buy("beta", net.sell("alpha", 40, 1_000));
+    net.run();
     net.upgrade(speaking(3), route);
     assertThat(levels("alpha").route()).isEqualTo(2);
 
     promise(route);
 
     assertThat(levels("alpha").route()).isEqualTo(3);
+  }
+
+  @Test
+  void aLinkThatHasNotMovedCarriesNoOffer() {
+    TestNetwork fresh = TestNetwork.standard();
+    fresh.fund("alpha", SHARE, 1);
+
+    assertThat(fresh.ledgers.get("alpha").levels().with(CUSTODIAN)).isEqualTo(3);
+    assertThat(fresh.hops).noneMatch(hop -> hop.toString().matches(".*(beta|gamma|bank).*"));
+  }
+
+  @Test
+  void aBankOfTheFirstLevelHoldsBackOnlyItsOwnTree() {
+    String[] shares = {"M", "C", "cust1", "alpha", "fund1"};
+    net.upgrade(speaking(3), shares);
+    promise(shares);
+
+    assertThat(Stream.of(Tree.values()).map(levels("alpha")::route)).containsExactly(3, 1);
+    assertThat(levels("fund1").carriesSellersTags()).isTrue();
+    assertThat(net.sell("alpha", 40, 1_000).ticket().level()).isEqualTo(1);
   }
 
   @Test

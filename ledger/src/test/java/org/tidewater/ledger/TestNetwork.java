@@ -79,6 +79,9 @@ final class TestNetwork {
    */
   boolean bids;
 
+  /** Whether a ledger promises each level that it owes, as a leader does. */
+  boolean promises = true;
+
   /** Hears the name of each ledger that has just applied a command. */
   Consumer<String> afterEach = _ -> {};
 
@@ -89,6 +92,11 @@ final class TestNetwork {
 
   /** What each message has become by the time that it arrives. */
   Function<Hop, Message> tamper = Hop::message;
+
+  /** The hops but for SPEAKS, which follows each link's first use. */
+  List<Hop> work() {
+    return hops.stream().filter(hop -> !(hop.message() instanceof Message.Speaks)).toList();
+  }
 
   /** Rows of "name securities-parent cash-parent", with "-" for none, below the roots M and C. */
   TestNetwork(Limits limits, String... rows) {
@@ -319,6 +327,11 @@ final class TestNetwork {
     for (boolean moved = true; moved; ) {
       moved = false;
       for (String from : ledgers.keySet()) {
+        if (promises
+            && ledgers.get(from).levels().owesPromise()
+            && ledgers.get(from).recovery().isServing()) {
+          apply(from, new Command.Levelling.Promise());
+        }
         for (Link link : ledgers.get(from).links().all()) {
           while (step(from, link.neighbour().value())) {
             moved = true;

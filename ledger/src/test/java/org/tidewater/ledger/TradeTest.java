@@ -45,7 +45,7 @@ class TradeTest {
     Handle buyer = net.buy("beta", seller);
     net.run();
 
-    assertThat(net.hops.stream().map(Object::toString))
+    assertThat(net.work().stream().map(Object::toString))
         .containsSubsequence(
             "alpha>bank1 Expect",
             "beta>cust2 Expect",
@@ -286,7 +286,7 @@ class TradeTest {
             0,
             ticket));
     net.run();
-    assertThat(net.hops).hasSize(28);
+    assertThat(net.work()).hasSize(28);
     assertThat(net.holding("beta", desk, SHARE).balance().units()).isEqualTo(15);
     assertThat(net.holding("beta", new AccountPath("fund"), SHARE).balance().units()).isEqualTo(40);
   }

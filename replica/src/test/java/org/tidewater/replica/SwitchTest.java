@@ -3,6 +3,7 @@ package org.tidewater.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -16,11 +17,13 @@ import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.KeeperStatus.State;
 import org.tidewater.replica.config.Arrival;
+import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.wire.Envelope;
 import org.tidewater.replica.wire.LinkFrame;
 
 /** A covered ledger goes over to other rules. The rig's machines stand in for processes. */
 class SwitchTest extends KeptNetwork {
+  private static final int LEVEL = Dialect.OF_THIS_RELEASE.highest();
   private static final Rules FIRST = Rules.UNSTAMPED;
   private static final Rules NEXT = new Rules(0xb2);
 
@@ -80,31 +83,38 @@ class SwitchTest extends KeptNetwork {
     return rig.leader(Rig.CSD).replica().inspect().levels().with(Rig.SELLER);
   }
 
+  private void agreeOnTodaysLevel() {
+    assertTrades("first");
+    rig.runUntil(() -> levelToSeller() == LEVEL);
+  }
+
   @Test
   void noLevelIsPromisedWhileAReleaseIsStaged() {
-    upgrade(Rig.SELLER, speaking(3));
+    agreeOnTodaysLevel();
+    upgrade(Rig.SELLER, speaking(LEVEL + 1));
     open(Rig.SELLER, "offered");
     rig.group(Rig.SELLER).forEach(machine -> machine.host.switchover().prepare());
-    upgrade(Rig.CSD, speaking(3));
+    upgrade(Rig.CSD, speaking(LEVEL + 1));
     rig.run(3_000);
-    assertThat(levelToSeller()).isEqualTo(2);
+    assertThat(levelToSeller()).isEqualTo(LEVEL);
 
-    upgrade(Rig.SELLER, speaking(2));
+    upgrade(Rig.SELLER, speaking(LEVEL));
     assertTrades("back");
-    assertThat(levelToSeller()).isEqualTo(2);
+    assertThat(levelToSeller()).isEqualTo(LEVEL);
 
-    upgrade(Rig.SELLER, speaking(3));
-    rig.runUntil(() -> levelToSeller() == 3);
+    upgrade(Rig.SELLER, speaking(LEVEL + 1));
+    rig.runUntil(() -> levelToSeller() == LEVEL + 1);
   }
 
   @Test
   void aRehearsalIsVoidOnceALeaderWithNothingStagedHasPromised() {
-    upgrade(Rig.SELLER, speaking(3));
+    agreeOnTodaysLevel();
+    upgrade(Rig.SELLER, speaking(LEVEL + 1));
     open(Rig.SELLER, "offered");
     rig.group(Rig.SELLER).forEach(machine -> machine.host.switchover().prepare());
-    upgrade(Rig.CSD, speaking(3));
+    upgrade(Rig.CSD, speaking(LEVEL + 1));
     rig.leader(Rig.SELLER).host.switchover().abandon();
-    rig.runUntil(() -> levelToSeller() == 3);
+    rig.runUntil(() -> levelToSeller() == LEVEL + 1);
     rig.leader(Rig.SELLER).kill();
     open(Rig.SELLER, "promised");
 
@@ -117,16 +127,20 @@ class SwitchTest extends KeptNetwork {
   /** Only the edition in its question shows that a release speaks the first level. */
   @Test
   void aNeighbourThatIsRebuiltUnderTheFirstLevelIsSentNothingAboveIt() {
+    Rules first = speaking(1);
+    upgrade(Rig.SELLER, first);
+    open(Rig.SELLER, "early");
+    rig.runUntil(() -> !rig.leader(Rig.SELLER).host.switchover().owesBase(Rig.SELLER));
+    Map<Machine, HostConfig> configs = new HashMap<>();
+    rig.group(Rig.SELLER).forEach(machine -> configs.put(machine, machine.config));
     Runnable rollBack = snapshot(Rig.SELLER);
-    upgrade(Rig.SELLER, speaking(3));
-    rig.runUntil(() -> levelToSeller() == 2);
+    upgrade(Rig.SELLER, speaking(LEVEL + 1));
+    open(Rig.SELLER, "lost");
+    rig.runUntil(() -> levelToSeller() == LEVEL);
     keeper.kill();
     keeper.vault.files.clear();
     keeper.start();
-    Rules first = new Rules(FIRST.stamp(), speaking(1).dialect());
-    for (Machine machine : rig.group(Rig.SELLER)) {
-      machine.config = machine.config.under(first).after(Arrival.stored(Map.of()));
-    }
+    configs.forEach((machine, config) -> machine.config = config);
     rollBack.run();
     rig.drop = SwitchTest::asksAtTheFirstLevelInstead;
     await(Rig.SELLER, State.HALTED);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.config.Branch;
@@ -40,6 +41,8 @@ public final class Levels {
 
   // These follow from the rest, and are not stored.
   private int route;
+  private int securitiesRoute;
+  private int cashRoute;
   private int linksTold;
   private boolean owesPromise;
 
@@ -54,18 +57,23 @@ public final class Levels {
     return route;
   }
 
+  /** The same in one tree. A fund is told only one level, which counts both. */
+  public int route(Tree tree) {
+    return tree == Tree.SECURITIES ? securitiesRoute : cashRoute;
+  }
+
   /** The level that its tickets bear, as far as an instruction can depend on that. */
   public int ofTickets() {
-    return dialect.concernsRoutes() ? route : Dialect.FIRST_LEVEL;
+    return dialect.refusesOldRoutes() ? route : Dialect.FIRST_LEVEL;
   }
 
   public boolean carriesSellersTags() {
-    return route >= Dialect.SELLERS_TAG_LEVEL;
+    return securitiesRoute >= Dialect.SELLERS_TAG_LEVEL;
   }
 
-  /** The level that its notes bear. No hop reads one, so none need speak the private level. */
+  /** The level that its notes bear. No hop reads one, so no hop need speak it. */
   public int ofNotes() {
-    return Math.max(route, Math.min(dialect.highest(), Dialect.PRIVATE_LEVEL));
+    return dialect.highest();
   }
 
   /** The highest level whose messages may be sent to that neighbour. */
@@ -143,19 +151,24 @@ public final class Levels {
   }
 
   private void review() {
-    route = dialect.highest();
-    for (Tree tree : Tree.values()) {
-      Branch branch = config.branch(tree);
-      // Level 2 asks nothing of banks.
-      if (branch != null && (tree == Tree.SECURITIES || dialect.concernsRoutes())) {
-        LedgerName above = branch.parent() != null ? branch.parent() : config.otherRoot();
-        route = Math.min(route, heard.getOrDefault(above, Speaks.FIRST).routeLevel());
-        route = Math.min(route, with(requireNonNull(above)));
-      }
-    }
+    securitiesRoute = leastAbove(Tree.SECURITIES);
+    cashRoute = leastAbove(Tree.CASH);
+    // Level 2 asks nothing of banks, and a fund's sellers' tags must not depend on one.
+    int ofBanks = dialect.refusesOldRoutes() ? cashRoute : Math.max(cashRoute, BINDING_LEVEL);
+    route = Math.min(securitiesRoute, ofBanks);
     linksTold = 0;
     owesPromise =
         dialect.highest() > BINDING_LEVEL && heard.keySet().stream().anyMatch(this::isOwedPromise);
+  }
+
+  private int leastAbove(Tree tree) {
+    Branch branch = config.branch(tree);
+    if (branch == null) {
+      return dialect.highest();
+    }
+    LedgerName above = branch.parent() != null ? branch.parent() : config.otherRoot();
+    return Math.min(
+        heard.getOrDefault(above, Speaks.FIRST).routeLevel(), with(requireNonNull(above)));
   }
 
   /** False only if none of so many links has {@linkplain #newsFor news}. */
@@ -163,12 +176,22 @@ public final class Levels {
     return linksTold != links && dialect.highest() > Dialect.FIRST_LEVEL;
   }
 
-  /** What that neighbour has yet to be told, or null. */
-  public @Nullable Speaks newsFor(LedgerName neighbour) {
+  /** A link has brought its first message, so that neighbour may now be told. */
+  public void noteFirstUse() {
+    linksTold = 0;
+  }
+
+  /**
+   * What that neighbour has yet to be told, or null.
+   *
+   * @param isInUse whether it has sent anything. A link that has not moved is evidence at a start
+   */
+  public @Nullable Speaks newsFor(LedgerName neighbour, boolean isInUse) {
     boolean isInHouse =
         config.role() == Role.INSTITUTION && (config.isFund() || !config.trusts(neighbour));
     boolean hasGoneBack = told.getOrDefault(neighbour, Speaks.FIRST).level() > dialect.highest();
-    if (!dialect.concernsRoutes() && !isInHouse && !isAsked(neighbour) && !hasGoneBack) {
+    boolean isDue = dialect.refusesOldRoutes() || (isInUse && dialect.highest() > BINDING_LEVEL);
+    if (!isDue && !isInHouse && !isAsked(neighbour) && !hasGoneBack) {
       return null;
     }
     Speaks now = offerTo(neighbour);
@@ -248,9 +271,12 @@ public final class Levels {
   }
 
   /** Passes on each neighbour's news, once. */
-  public void tell(List<LedgerName> neighbours, BiConsumer<LedgerName, Speaks> link) {
+  public void tell(
+      List<LedgerName> neighbours,
+      Predicate<LedgerName> isInUse,
+      BiConsumer<LedgerName, Speaks> link) {
     for (LedgerName neighbour : neighbours) {
-      Speaks news = newsFor(neighbour);
+      Speaks news = newsFor(neighbour, isInUse.test(neighbour));
       if (news != null) {
         told.put(neighbour, news);
         link.accept(neighbour, news);

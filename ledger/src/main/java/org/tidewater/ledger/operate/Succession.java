@@ -45,12 +45,18 @@ public final class Succession {
 
   public boolean hasNews() {
     return levels.mayHaveNews(links.count())
-        && links.all().stream().anyMatch(link -> levels.newsFor(link.neighbour()) != null);
+        && links.all().stream()
+            .map(Link::neighbour)
+            .anyMatch(neighbour -> levels.newsFor(neighbour, isInUse(neighbour)) != null);
+  }
+
+  private boolean isInUse(LedgerName neighbour) {
+    return links.get(neighbour).received() > 0;
   }
 
   public void tellNeighbours() {
     if (levels.mayHaveNews(links.count())) {
-      levels.tell(links.all().stream().map(Link::neighbour).toList(), this::send);
+      levels.tell(links.all().stream().map(Link::neighbour).toList(), this::isInUse, this::send);
     }
     // Only beside other messages, since a link that has not moved is evidence at a start.
     LedgerName custodian = tradesByName.getAsBoolean() ? levels.unasked() : null;

@@ -17,10 +17,13 @@ public record Dialect(int lowest, int highest, int tradeLevel, int transferLevel
   /** A lock of shares may bear a tag. A route without it still trades, after READY. */
   public static final int SELLERS_TAG_LEVEL = 2;
 
+  /** What 0.6.0 adds. Each part asks it only of the ledgers that read that part. */
+  public static final int THIRD_LEVEL = 3;
+
   /** A level is one byte. */
   public static final int LAST_LEVEL = 127;
 
-  public static final Dialect OF_THIS_RELEASE = new Dialect(1, 2, 1, 1);
+  public static final Dialect OF_THIS_RELEASE = new Dialect(FIRST_LEVEL, THIRD_LEVEL, 1, 1);
 
   public Dialect {
     if (checkLevel(lowest) > checkLevel(highest)) {
@@ -35,9 +38,9 @@ public record Dialect(int lowest, int highest, int tradeLevel, int transferLevel
     return level;
   }
 
-  /** Whether it needs to know at once what every ledger on a route speaks. */
-  public boolean concernsRoutes() {
-    return highest > PRIVATE_LEVEL || Math.max(tradeLevel, transferLevel) > FIRST_LEVEL;
+  /** Whether some kind of instruction needs more than the first level. */
+  public boolean refusesOldRoutes() {
+    return Math.max(tradeLevel, transferLevel) > FIRST_LEVEL;
   }
 
   public int levelOf(Kind kind) {
