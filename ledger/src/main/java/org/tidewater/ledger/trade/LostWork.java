@@ -9,7 +9,9 @@ import java.util.stream.Stream;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.Allocation;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Testimony;
@@ -156,6 +158,11 @@ public final class LostWork {
 
   private Stream<PartyRow> rows() {
     return open.stream().map(parties.table()::get);
+  }
+
+  /** Whether some version of this reference has settled in books that were lost. */
+  public boolean hasSettled(ClientId client, Reference reference) {
+    return traces.settledUnder(client, reference).findAny().isPresent();
   }
 
   public OldInstructions count() {
