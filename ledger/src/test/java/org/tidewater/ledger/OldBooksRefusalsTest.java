@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Status;
-import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
 
 /** A custodian has restarted, and its parent has yet to show whether its books are old. */

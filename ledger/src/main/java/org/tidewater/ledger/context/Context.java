@@ -2,10 +2,12 @@ package org.tidewater.ledger.context;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
@@ -21,10 +23,8 @@ import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.Loss;
 import org.tidewater.protocol.ladder.Ladder;
-import java.util.Collection;
-import org.tidewater.protocol.value.LedgerName;
-import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Hasher;
+import org.tidewater.protocol.value.LedgerName;
 
 /** The surroundings of one command. */
 public final class Context {

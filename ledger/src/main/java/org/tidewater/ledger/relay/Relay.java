@@ -215,7 +215,8 @@ public final class Relay {
   }
 
   public long heapBytes() {
-    return (long) Memory.RECORD_BYTES * (records.expectCount() + records.lockCount()) + owed.heapBytes();
+    return (long) Memory.RECORD_BYTES * (records.expectCount() + records.lockCount())
+        + owed.heapBytes();
   }
 
   public int lockCount() {
