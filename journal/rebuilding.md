@@ -31,7 +31,7 @@ Adopting open records would have saved up to ten seconds, and needed a rule for 
 
 | Mark | On | Bytes | Kept by | Tells |
 |---|---|---|---|---|
-| Via | A hub's EXPECT and LOCK | 4 | The parent | Whose it is. A hub needs no child's word |
+| Via | Every LOCK, and a hub's EXPECT | 4 | The parent | Whose it is. A hub needs no child's word |
 | Seal | LOCKED and SETTLED, from a root or an institution | 8 | The child | That it is real, and who is on the other side |
 | Memo | MATCHED and DECIDED | 24 | The other root | The leg and both children. A root needs no child's word for a trade |
 
@@ -42,7 +42,7 @@ A root's log holds only what it receives, so it grows by 32 bytes a trade. The c
 | One seal for a run of a link | It proves what a child was sent, but not who paid. A payer could cut its story short |
 | A memo of 8 bytes, with the leg taken from the children | A root that is lost with one child could not book a trade between two of that child's clients |
 | A 32-byte seal, as first agreed | The child has the fields already, so a seal need only vouch for them. `a + b * code` hides the other side in the tag itself |
-| A via from institutions | Two splits would give different bytes outside. A fund that is lost with it must [seek its legs](#seeking-a-leg) |
+| A via on an institution's EXPECT | Its retries would show whether the holder had changed. A fund that is lost with it must [seek its legs](#seeking-a-leg). A LOCK's was [added later](bugs/first-claim-takes-legs.md#fix) |
 | The cash root settles on the claim alone after READY, and the seal on LOCKED covers the race | It was built, and [left a trade half done](bugs/forgotten-lock.md) when the buyer's branch was lost too |
 | A suspense account that goes below zero | It breaks a promise that audits check. A debit waits off the books, and reads of that asset fail |
 | A key derived from the ledger's | Replicas with a wrong key file would diverge. The first leader draws one, and logs it |

@@ -11,13 +11,30 @@ The first was `settled`, so the shares went to the wrong account. The second got
 
 ## Cause
 
-A taker leaves no mark in the settlement, so it is known only by its ticket or its common id. The books have lost the cancel.
+A taker left no mark in the settlement, so it was known only by its ticket or its common id. The books had lost the cancel.
 
-## Why it is open
+## Fix
 
-The [quarantine](../quarantine.md) held every such claim until an operator had ruled on the rivals. That cost each honest claim a wait, and it went with the quarantine.
-A mark of the taker's own in its lock would tell the two apart, but needs a new level of the links.
+Each lock of an own instruction bears 24 bits that follow from its client and reference. They go where a hub already put "one of my own": in the via, or in the seal or memo if the ledger decides the trade itself.
+So no message changed, and a neighbour on 0.5.0 keeps them and gives them back. A claim whose code differs gets `rebuild_conflict`.
 
-## Test
+An institution now gives a via with every LOCK, also a fund's. Its mask is new for each attempt, so it is noise outside, and it depends on no account.
+That costs one block of AES for each lock, four bytes on one link, and four in the parent's posting.
 
-`ClaimTest.norDoesItIfItIsClaimedFirst` is expected to fail.
+| Option | Why not |
+|---|---|
+| The buyer's tag or proof | No ledger stores either, and a transfer or a retry has no tag |
+| A via on the EXPECT too, so that both parents have it | An EXPECT has no cut-off, so its mask repeats. The parent would see when a ticket had passed to another instruction |
+| A keyed digest, as a secret's mark has | Two rounds of SHA-256 for each lock. The mask already hides the code |
+| An operator rules on rivals, as in the [quarantine](../quarantine.md) | It costs each honest claim a wait |
+
+## What is left
+
+The first claim still takes the legs if nobody has the code: the parent that saw the lock lost the same span, or the lock was made by 0.5.0.
+
+No mark can close that. One that is kept so many hops up is erased by a loss of one more ledger. Only the secret and the cut-off reach every witness, and the taker chooses neither: a ticket's secret is older than the taker, and after READY the cash root picks the cut-off.
+The two histories then leave the same bytes at every ledger, and only the desk knows which purchase it cancelled. Its claim is its word, as an allocation by the operator would be.
+
+## Tests
+
+`ClaimTest.norDoesItIfItIsClaimedFirst` and `norOnceItsBankHasBeenRebuiltFromIt`. `norIfItsBankIsLostWithIt` is expected to fail.

@@ -4,7 +4,6 @@ Each is open, and none has a test yet.
 
 | Fault | How it is known | Cause | A way to mend it |
 |---|---|---|---|
-| A settled trade is taken again with a later deadline | Read, from the tests that were deleted | A guess's hash depends on its deadline, and the holds on look-alikes went with the quarantine | Refuse a new instruction whose pair and common id fit an unclaimed settlement |
 | `lost` lists an amended instruction whose legs the operator allocated | Seen on real processes | The books have only the old terms, which the legs do not fit | Hold such a row, with a note |
 | `lost` drops a later priority, and guards a reference that starts with `=` | Seen | It writes the stored order, for a spreadsheet | Write the priority that the ending has |
 | A counterparty on 0.5.0 stays matched | Seen. Its cancel was not tried | That release heeds a denial only after its own cancel | None but its upgrade |

@@ -13,11 +13,21 @@ The purchase's claim got `not_found`, and its legs stayed in suspense. The same 
 
 A purchase that was matched by notes is known only by [its mark in the secret](../epochs.md#whose-a-settlement-is). The seller chooses that secret, and the buyer learns it only once the trade has settled.
 
-## Why it is open
+A guess that came again with a later deadline had the same fault. Its hash depends on its deadline, so nothing tied it to the legs in suspense.
 
-0.5.0 held every new purchase that looked like such legs, until an operator released it. That also held honest purchases with the same terms, and it went with the quarantine.
-The runbook has the operator allocate what nobody claims, and tell the account's desk, before any desk instructs anew.
+## Fix
 
-## Test
+The purchase's own lock [bears a code](first-claim-takes-legs.md#fix) of its reference, which no seller can leave out. If whole legs with that code fit a request, both its claim and a new instruction are refused as `in_suspense`.
+The code is short and covers no account, so it never books anything by itself. Once the operator has allocated the legs to the request's account, the claim answers `settled`.
 
-`RebuildByNameTest.itCannotBeInstructedAnewMeanwhile` is expected to fail.
+A desk may also use a new reference, and a lost parent keeps no code. So a new trade by name is refused while an unclaimed one in suspense moved the same quantity of the same security the same way.
+That refuses an honest look-alike too, but holds nothing and needs no ruling. It could not have settled yet anyway: the unclaimed trade's debit stops every lock of the asset that it paid with.
+
+| Option | Why not |
+|---|---|
+| Hold every look-alike until an operator releases it, as 0.5.0 did | It went on after the legs were allocated, and needed the quarantine |
+| Refuse by pair and common id | A settlement shows neither. Putting them in a guess's secret would break guessing with a counterparty on 0.5.0 |
+
+## Tests
+
+`RebuildByNameTest.itCannotBeInstructedAnewMeanwhile` and `aPurchaseWhoseSellerLeftOutItsMarkIsLeftToTheOperator`, and `ClaimTest.norCanAGuessWithALaterDeadline`.

@@ -25,6 +25,7 @@ import org.tidewater.ledger.command.CredentialName;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
@@ -58,6 +59,59 @@ class ClaimTest extends LostSpanFixture {
   })
   void aCancelledPurchaseDoesNotTakeItsSuccessorsLegs(
       boolean byTicket, boolean firstIsInTheBackup, String lost) {
+    List<Command.Instruct> tries = cancelAndReplace(byTicket, firstIsInTheBackup);
+    Command.Instruct mistake = tries.getFirst();
+    Command.Instruct right = tries.getLast();
+    net.pass(120_000);
+    lose(lost);
+
+    assertThat(claim(right)).isEqualTo(new Result.Accepted(lookUp(right), true));
+    assertThat(claim(right)).isEqualTo(new Result.Accepted(lookUp(right), false));
+    net.restoreTwin("beta");
+    if (firstIsInTheBackup) {
+      assertThat(statusOf(mistake)).isEqualTo(Status.LOST);
+      assertThat(claim(mistake)).isEqualTo(new Result.Accepted(lookUp(mistake), false));
+    } else {
+      assertThat(claim(mistake)).isEqualTo(refused(Refusal.ALREADY_CLAIMED));
+    }
+    assertThat(statusOf(right)).isEqualTo(Status.SETTLED);
+    assertThat(holdings()).containsExactly(0L, 40L, 600L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void norDoesItIfItIsClaimedFirst(boolean byTicket, boolean firstIsInTheBackup) {
+    List<Command.Instruct> tries = cancelAndReplace(byTicket, firstIsInTheBackup);
+    lose("beta");
+
+    var _ = claim(tries.getFirst());
+    assertThat(claim(tries.getLast())).isEqualTo(new Result.Accepted(lookUp(tries.getLast()), true));
+    assertThat(holdings()).containsExactly(0L, 40L, 600L);
+  }
+
+  @Test
+  void norOnceItsBankHasBeenRebuiltFromIt() {
+    List<Command.Instruct> tries = cancelAndReplace(true, false);
+    rebuild("bank2");
+    rebuild("beta");
+
+    assertThat(claim(tries.getFirst())).isEqualTo(refused(Refusal.ALREADY_CLAIMED));
+    assertSettled(claim(tries.getLast()));
+  }
+
+  @Test
+  @ExpectedToFail(value = "first-claim-takes-legs", withExceptions = AssertionError.class)
+  void norIfItsBankIsLostWithIt() {
+    List<Command.Instruct> tries = cancelAndReplace(true, false);
+    lose("beta bank2");
+
+    tries.forEach(this::claim);
+
+    assertThat(holdings()).containsExactly(0L, 40L, 600L);
+  }
+
+  /** A purchase into the main account, and the one into the other that settled in its place. */
+  private List<Command.Instruct> cancelAndReplace(boolean byTicket, boolean firstIsInTheBackup) {
     Ticket ticket = byTicket ? alphasTicket() : null;
     List<Order.Settle> tries =
         Stream.of(MAIN, OTHER)
@@ -76,36 +130,7 @@ class ClaimTest extends LostSpanFixture {
     }
     Command.Instruct right = instruct("right", tries.getLast());
     assertThat(statusOf(right)).isEqualTo(Status.SETTLED);
-    net.pass(120_000);
-    lose(lost);
-
-    assertThat(claim(right)).isEqualTo(new Result.Accepted(lookUp(right), true));
-    assertThat(claim(right)).isEqualTo(new Result.Accepted(lookUp(right), false));
-    net.restoreTwin("beta");
-    if (firstIsInTheBackup) {
-      assertThat(statusOf(mistake)).isEqualTo(Status.LOST);
-      assertThat(claim(mistake)).isEqualTo(new Result.Accepted(lookUp(mistake), false));
-    } else {
-      assertThat(claim(mistake)).isEqualTo(refused(Refusal.ALREADY_CLAIMED));
-    }
-    assertThat(statusOf(right)).isEqualTo(Status.SETTLED);
-    assertThat(holdings()).containsExactly(0L, 40L, 600L);
-  }
-
-  @Test
-  @ExpectedToFail(value = "first-claim-takes-legs", withExceptions = AssertionError.class)
-  void norDoesItIfItIsClaimedFirst() {
-    Ticket ticket = alphasTicket();
-    Command.Instruct mistake =
-        instruct("mistake", held(order(Side.RECEIVE, MAIN).withTicket(ticket)));
-    cancel(mistake);
-    Command.Instruct right = instruct("right", order(Side.RECEIVE, OTHER).withTicket(ticket));
-    lose("beta");
-
-    var _ = claim(mistake);
-    var _ = claim(right);
-
-    assertThat(holdings()).containsExactly(0L, 40L, 600L);
+    return List.of(mistake, right);
   }
 
   @ParameterizedTest
@@ -259,6 +284,32 @@ class ClaimTest extends LostSpanFixture {
     assertThat(send(sale)).isEqualTo(refused(Refusal.UNCLAIMED_SETTLEMENT));
     assertSettled(claim(sale));
     assertThat(holdings()).containsExactly(60L, 0L, 1_400L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norCanAGuessWithALaterDeadline(boolean buys) {
+    net.fund("beta", SHARE, 100);
+    net.fund("alpha", EURO, 400);
+    backUp();
+    PartyNames ours = byName(Side.RECEIVE, MAIN, ID).names();
+    PartyNames theirs = byName(Side.DELIVER, MAIN, ID).names();
+    Order.Settle order = order(buys ? Side.RECEIVE : Side.DELIVER, MAIN).named(ours);
+    net.instruct("alpha", order(buys ? Side.DELIVER : Side.RECEIVE, MAIN).named(theirs));
+    Command.Instruct first = instruct("one", order);
+    HashLock hash = lookUp(first).hash();
+    assertThat(statusOf(first)).isEqualTo(Status.SETTLED);
+    lose("beta");
+
+    Order.Settle later = order.withDeadline(net.in(300_000));
+    assertThat(send(request("one", later))).isEqualTo(refused(Refusal.SETTLED_OTHERWISE));
+    assertThat(send(request("two", later))).isEqualTo(refused(Refusal.UNCLAIMED_SETTLEMENT));
+
+    send(new Clearing.Allocate(hash, null, MAIN));
+    net.restoreTwin("beta");
+    assertThat(send(request("one", later))).isEqualTo(refused(Refusal.UNCLAIMED_SETTLEMENT));
+    assertSettled(claim(request("one", later)));
+    assertThat(holdings()).containsExactly(buys ? 140L : 60L, 0L, buys ? 600L : 1_400L);
   }
 
   @Test

@@ -356,20 +356,22 @@ class RebuildByNameTest extends RebuildFixture {
     rebuild("beta");
 
     assertThat(net.applyAsSent("beta", purchase)).isEqualTo(refused(Refusal.BOOKS_LOST));
-    assertThat(claim("beta", purchase)).isEqualTo(refused(Refusal.NOTHING_TO_CLAIM));
+    assertThat(claim("beta", purchase)).isEqualTo(refused(Refusal.SETTLED_OTHERWISE));
     net.apply("beta", new Clearing.Allocate(hashInSuspense("beta"), null, MAIN));
+    assertSettled(claim("beta", purchase));
     assertItSettledOnce("beta");
   }
 
   @Test
-  @ExpectedToFail(value = "unmarked-purchase-is-not-found", withExceptions = AssertionError.class)
   void itCannotBeInstructedAnewMeanwhile() {
     Command.Instruct purchase = order("beta", "one", 40, 390, 0);
     buyWithNoMark(purchase);
     rebuild("beta");
     goOn("beta");
 
-    assertThat(net.apply("beta", purchase)).isEqualTo(refused(Refusal.UNCLAIMED_SETTLEMENT));
+    assertThat(net.apply("beta", purchase)).isEqualTo(refused(Refusal.SETTLED_OTHERWISE));
+    assertThat(net.apply("beta", order("beta", "two", 40, 390, 0)))
+        .isEqualTo(refused(Refusal.UNCLAIMED_SETTLEMENT));
   }
 
   /** Alpha confirms the match under the hash of a plain sale by ticket, and then behaves again. */

@@ -1,6 +1,7 @@
 package org.tidewater.ledger.book;
 
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.ledger.tape.Compact;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Memo;
@@ -13,7 +14,7 @@ import org.tidewater.protocol.wire.ByteWriter;
 /**
  * What is kept with a settlement's posting so that a neighbour can be rebuilt from it.
  *
- * @param via the child's, if this is its omnibus
+ * @param via the child's, if this is its omnibus. Otherwise see {@link #ownCode}
  * @param seal the parent's
  * @param decision at a root, with the payer's posting of a trade
  * @param rebuilt whether a rebuild made the posting, which is then not in the order of any link
@@ -38,6 +39,11 @@ public record Receipt(
 
   /** The position of a trade's DECIDED on the roots' link, and the other root's memo. */
   public record Decision(long position, Memo memo) {}
+
+  /** Of a rebuilt debit that is no child's: the {@link HolderCode} of the instruction that paid. */
+  public int ownCode() {
+    return HolderCode.isOwn(via.bits()) ? via.bits() : HolderCode.OWN;
+  }
 
   public void write(long postedMillis, ByteWriter out) {
     int flags =

@@ -130,7 +130,7 @@ public enum Refusal {
   BOTH_SIDES("this hash has a debit and a credit of one asset; name the side to allocate"),
   NOT_IN_SUSPENSE("nothing with this hash is in suspense or held"),
   SETTLED_OTHERWISE(
-      "an instruction with this reference and other terms settled before the ledger was rebuilt; claim that one, as it was last amended and with the deadline that it had, or have an operator allocate its legs"),
+      "an instruction with this reference settled before the ledger was rebuilt, but not provably on these terms; claim that one, as it was last amended and with the deadline that it had, or have an operator allocate its legs"),
   DECIDED_ELSEWHERE("only the ledger that decides it can end it: for a trade, the cash root"),
   NOBODY_SAW_IT_SETTLE("no ledger has shown its secret and its payer, so it can only be refunded"),
   UNCLEAR_REFERENCE(
@@ -197,7 +197,7 @@ public enum Refusal {
   STILL_SOUGHT(
       "a neighbour has yet to say whether this settled; claim it again, and do not instruct it anew meanwhile"),
   UNCLAIMED_SETTLEMENT(
-      "an instruction with this reference, ticket or common id settled in books that were lost; claim that one first"),
+      "an instruction with this reference, ticket or common id, or a trade of just these securities, settled in books that were lost; claim that one first, or have an operator allocate its legs"),
   PREDATES_LOSS(
       "nothing changed: this instruction is from before a loss, and can only end as settled or lost"),
   HALF_FOUND(

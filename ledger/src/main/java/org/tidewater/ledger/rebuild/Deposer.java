@@ -282,6 +282,16 @@ final class Deposer {
         && posting.timeMillis() > request.booksMillis() - JournalSearch.SLACK_MILLIS;
   }
 
+  private static int holderOf(JournalLine.Posting posting, Receipt receipt) {
+    Cause.Origin origin = posting.cause().origin();
+    if (posting.account().isOmnibus()) {
+      return HolderCode.of(posting.account().child());
+    }
+    return origin != null && posting.amount() < 0
+        ? HolderCode.of(origin.client(), origin.reference())
+        : receipt.ownCode();
+  }
+
   private Testimony.Item itemOf(JournalLine.Posting posting, long position) {
     Cause cause = posting.cause();
     Receipt receipt = requireNonNull(cause.receipt());
@@ -298,8 +308,7 @@ final class Deposer {
     Direction direction = posting.amount() < 0 ? Direction.OUT : Direction.IN;
     Leg leg = new Leg(posting.asset(), new Amount(Math.abs(posting.amount())));
     Settlement settlement = new Settlement(attempt, proof.secret(), kind, direction, leg);
-    int holder =
-        posting.account().isOmnibus() ? HolderCode.of(posting.account().child()) : HolderCode.OWN;
+    int holder = holderOf(posting, receipt);
     boolean isHub = config.role().isHub();
     Scope scope = Scopes.of(config, cause, receipt);
     if (toChild) {
@@ -314,7 +323,7 @@ final class Deposer {
       return new Testimony.Posted(position, settlement, receipt.via(), seal, scope);
     }
     Via via =
-        isHub
+        isHub || settlement.isDebit()
             ? context
                 .seals()
                 .via(

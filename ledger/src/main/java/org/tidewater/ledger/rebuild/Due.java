@@ -74,6 +74,7 @@ final class Due {
   /** Of the SETTLED that the child has shown, or 0. */
   long shownPosition;
 
+  /** A child's as it came, or the plain code of the own instruction that locked it. */
   Via via = Via.NONE;
 
   /** The position that this ledger's journal gives for it. */
@@ -108,7 +109,12 @@ final class Due {
 
   /** The first to be named stays. */
   void name(int code) {
-    holder = holder == HolderCode.UNKNOWN ? code : holder;
+    if (holder == HolderCode.UNKNOWN) {
+      holder = HolderCode.isOwn(code) ? HolderCode.OWN : code;
+    }
+    if (holder == HolderCode.OWN && code != HolderCode.OWN && HolderCode.isOwn(code)) {
+      via = new Via(code);
+    }
   }
 
   SuspenseEntry.Placing placing() {

@@ -375,7 +375,7 @@ final class Inference {
     for (Assertion receiver : said) {
       if (receiver.payer().isPresent() && witnesses.of(receiver).isSure()) {
         Witness payer = witnesses.childWith(receiver.payer().getAsInt());
-        return payer == null ? receiver.payer().getAsInt() != HolderCode.OWN : !payer.isSure();
+        return payer == null ? !HolderCode.isOwn(receiver.payer().getAsInt()) : !payer.isSure();
       }
     }
     return !childrenAreSure;

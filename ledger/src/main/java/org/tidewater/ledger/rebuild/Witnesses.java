@@ -166,7 +166,7 @@ final class Witnesses {
 
   /** A code that names nobody here is that of a forgotten child. */
   int known(int code) {
-    return code == HolderCode.OWN || childWith(code) != null ? code : HolderCode.UNKNOWN;
+    return HolderCode.isOwn(code) || childWith(code) != null ? code : HolderCode.UNKNOWN;
   }
 
   Collection<Witness> all() {

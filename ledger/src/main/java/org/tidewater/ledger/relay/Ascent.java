@@ -149,10 +149,10 @@ final class Ascent {
     return true;
   }
 
-  /** An institution gives none, since two splits must give the same bytes outside. */
+  /** An institution gives none with an EXPECT, whose retries would show if the holder changed. */
   Via viaOf(OpenRecord record) {
     long cutoffMillis = record.isPayment() ? record.cutoffMillis() : 0;
-    return context.config().role().isHub()
+    return record.isPayment() || context.config().role().isHub()
         ? context.seals().via(holders.codeOf(record), record.hash(), cutoffMillis)
         : Via.NONE;
   }

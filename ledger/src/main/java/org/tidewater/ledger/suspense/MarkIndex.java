@@ -7,10 +7,14 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.ledger.seal.Mark;
 import org.tidewater.protocol.value.HashLock;
 
-/** Finds settlements by either part of the {@link Mark} that this ledger left in their secrets. */
+/**
+ * Finds settlements by either part of the {@link Mark} that this ledger left in their secrets, or by
+ * the code that it left with their locks.
+ */
 public final class MarkIndex {
   private static final HashLock LEAST = new HashLock(0, 0, 0, 0);
 
@@ -26,12 +30,25 @@ public final class MarkIndex {
     this.context = context;
   }
 
-  void add(Settlement leg) {
+  void add(Settlement leg, int payer) {
     keys.addAll(keysOf(leg));
+    if (payer != HolderCode.OWN) {
+      keys.add(new Key(bitsOf(payer), true, leg.attempt().hash()));
+    }
   }
 
-  void remove(Settlement leg) {
+  void remove(Settlement leg, int payer) {
     keysOf(leg).forEach(keys::remove);
+    keys.remove(new Key(bitsOf(payer), true, leg.attempt().hash()));
+  }
+
+  /** Above every version. */
+  private static long bitsOf(int payer) {
+    return (1L << 60) | Integer.toUnsignedLong(payer);
+  }
+
+  public Stream<HashLock> paidBy(int payer) {
+    return under(bitsOf(payer));
   }
 
   /** Its version is right at any ledger, and its reference only at its owner's. */

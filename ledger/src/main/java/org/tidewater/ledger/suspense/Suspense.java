@@ -29,6 +29,7 @@ import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.posting.JournalLine;
+import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.suspense.Allocations.Allocated;
 import org.tidewater.ledger.table.CheckedNumber;
@@ -63,6 +64,8 @@ public final class Suspense {
 
   /** How many debits each child has been handed and has yet to echo. */
   private final Map<Pocket, Integer> unechoed = new TreeMap<>();
+
+  private final Lookalikes unclaimed = new Lookalikes();
 
   /** How many credits of each asset there are. */
   private final Map<Asset, Integer> credits = new TreeMap<>();
@@ -113,7 +116,7 @@ public final class Suspense {
   public void add(SuspenseEntry entry) {
     entries.computeIfAbsent(entry.hash(), _ -> new ArrayList<>(2)).add(entry);
     count(entry, 1);
-    marks.add(entry.settlement());
+    marks.add(entry.settlement(), entry.payer());
     pocketsOf(entry)
         .forEach(pocket -> waiting.computeIfAbsent(pocket, _ -> new TreeSet<>()).add(entry.hash()));
   }
@@ -126,8 +129,8 @@ public final class Suspense {
     }
     count(entry, -1);
     onRemoval.accept(entry.settlement());
-    marks.remove(entry.settlement());
-    legsUnder(entry.hash()).forEach(marks::add);
+    marks.remove(entry.settlement(), entry.payer());
+    legsUnder(entry.hash()).forEach(leg -> marks.add(leg, payerOf(leg)));
     for (Pocket pocket : pocketsOf(entry)) {
       NavigableSet<HashLock> hashes = waiting.get(pocket);
       boolean isShared = same.stream().anyMatch(other -> pocketsOf(other).contains(pocket));
@@ -148,6 +151,9 @@ public final class Suspense {
       toPark.remove(entry.hash());
     }
     size.add(sign);
+    if (!isClaimed(entry)) {
+      unclaimed.count(entry.settlement(), sign);
+    }
 
     Leg leg = entry.settlement().leg();
     if (entry.settlement().isDebit()) {
@@ -248,11 +254,23 @@ public final class Suspense {
 
   /** The account to which an operator has booked this leg, or null. */
   public @Nullable AccountPath allocatedTo(Settlement leg) {
-    return allocated.under(leg.attempt().hash()).stream()
-        .filter(said -> said.leg().equals(leg))
-        .map(Allocated::account)
-        .findFirst()
-        .orElse(null);
+    Allocated said = allocated.of(leg);
+    return said == null ? null : said.account();
+  }
+
+  /**
+   * The {@link HolderCode} of the instruction that locked this leg, or {@link HolderCode#OWN} if no
+   * neighbour has kept it.
+   */
+  public int payerOf(Settlement leg) {
+    SuspenseEntry entry = find(leg.attempt().hash(), leg.direction(), leg.leg());
+    Allocated said = allocated.of(leg);
+    return entry != null ? entry.payer() : said != null ? said.payer() : HolderCode.OWN;
+  }
+
+  /** Whether some trade that nobody has claimed or allocated moved just these securities. */
+  public boolean hasUnclaimedTrade(Direction direction, Leg securities) {
+    return unclaimed.has(direction, securities);
   }
 
   /** Those under this hash that no instruction has booked, whether or not an operator has. */
@@ -374,7 +392,7 @@ public final class Suspense {
       give(
           child == null ? entry : handDown(entry, child),
           new SuspenseEntry.Owner(split, entry.hiddenOrigin()));
-      remember(new Allocated(entry.settlement(), request.account(), context.nowMillis()));
+      remember(new Allocated(entry.settlement(), request.account(), context.nowMillis(), entry.payer()));
     }
     boolean done =
         allocated.under(request.hash()).stream()
@@ -389,7 +407,7 @@ public final class Suspense {
 
   private void remember(Allocated word) {
     allocated.add(word);
-    marks.add(word.leg());
+    marks.add(word.leg(), word.payer());
   }
 
   /** Books a leg to the omnibus of a child that has sought it, and tells that child. */
@@ -446,7 +464,7 @@ public final class Suspense {
   private Frozen freeze() {
     List<SuspenseEntry> all = after(null).toList();
     return Frozen.inOrder(
-        Frozen.copyOf(this::writeAllocated), out -> out.writeList(all, SuspenseEntry::write));
+        Frozen.copyOf(this::writeAllocated), out -> out.writeList(all, SuspenseEntry::write), Frozen.copyOf(allocated::writePayers));
   }
 
   private void writeAllocated(ByteWriter out) {
@@ -467,7 +485,8 @@ public final class Suspense {
     if (account != null) {
       var _ = book.reserve(account);
     }
-    Allocations.read(in).forEach(this::remember);
+    List<Allocated> said = Allocations.read(in);
     in.readList(SuspenseEntry::read).forEach(this::add);
+    said.forEach(one -> remember(Allocations.withPayer(one, in)));
   }
 }

@@ -65,6 +65,10 @@ public record SuspenseEntry(
   /** Its accounts, and its instruction if that has claimed it. */
   public record Owner(Split split, Cause.@Nullable Origin origin) {}
 
+  int payer() {
+    return posting.receipt().ownCode();
+  }
+
   HashLock hash() {
     return settlement.attempt().hash();
   }

@@ -131,12 +131,17 @@ record Claims(
         || vetting.checkClaim(request, order).isPresent()) {
       return Optional.empty();
     }
-    return switch (traces().findHere(OldRequest.of(request, order, context.hasher()))) {
-      case Traces.Legs found when traces().isRecent(found.hash()) ->
-          Optional.of(refuse(Refusal.UNCLAIMED_SETTLEMENT));
-      case Traces.OtherVersion _ -> Optional.of(refuse(Refusal.SETTLED_OTHERWISE));
-      case null, default -> Optional.empty();
-    };
+    OldRequest old = OldRequest.of(request, order, context.hasher());
+    Refusal why =
+        switch (traces().findHere(old)) {
+          case Traces.Legs found when traces().isRecent(found.hash()) ->
+              Refusal.UNCLAIMED_SETTLEMENT;
+          case Traces.Taken taken when !taken.isClaimed() && traces().isRecent(taken.hash()) ->
+              Refusal.UNCLAIMED_SETTLEMENT;
+          case Traces.OtherVersion _ -> Refusal.SETTLED_OTHERWISE;
+          case null, default -> traces().looksUnclaimed(old) ? Refusal.UNCLAIMED_SETTLEMENT : null;
+        };
+    return Optional.ofNullable(why).map(Claims::refuse);
   }
 
   /**

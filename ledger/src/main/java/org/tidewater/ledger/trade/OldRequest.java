@@ -14,6 +14,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
@@ -89,6 +90,11 @@ record OldRequest(
   /** A buyer by name paid the seller's amount, within a tolerance that may have changed since. */
   boolean mayPayAnotherAmount(Direction direction) {
     return hash == null && order.mayBid() && direction == Direction.OUT;
+  }
+
+  /** What each of its locks left with the neighbour that saw it. */
+  int code() {
+    return HolderCode.of(client, reference);
   }
 
   boolean lacks(Settlement settled) {

@@ -11,12 +11,14 @@ import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.rebuild.Searches;
+import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.ledger.seal.Mark;
 import org.tidewater.ledger.suspense.Suspense;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.Message.Seek.Knows;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Kind;
 
 /** Finds what an instruction had settled in books that were lost, in suspense here or above. */
 record Traces(
@@ -39,8 +41,12 @@ record Traces(
   /** Its reference has settled with other terms. */
   record OtherVersion(HashLock hash) implements Trace {}
 
-  /** Its ticket or its guess has settled, and another instruction has those legs. */
-  record Taken(HashLock hash) implements Trace {}
+  /**
+   * Its ticket or its guess has settled, for another instruction.
+   *
+   * @param isClaimed false if that one has yet to take its legs
+   */
+  record Taken(HashLock hash, boolean isClaimed) implements Trace {}
 
   /** A neighbour has been asked about this hash, and has yet to answer. */
   record Sought(HashLock hash) implements Trace {}
@@ -84,7 +90,8 @@ record Traces(
     return Stream.of(
             suspense.marks().withVersionOf(Mark.of(offer, 0)).map(hash -> under(hash, old, true)),
             Stream.of(otherVersion(old, offer)),
-            parties.naming().guessOf(old.order()).map(hash -> under(hash, old, false)))
+            parties.naming().guessOf(old.order()).map(hash -> under(hash, old, false)),
+            suspense.marks().paidBy(old.code()).map(hash -> byCode(hash, old)))
         .<Trace>flatMap(traces -> traces.filter(Objects::nonNull))
         .findFirst()
         .orElse(null);
@@ -92,7 +99,7 @@ record Traces(
 
   private @Nullable Trace under(HashLock hash, OldRequest old, boolean ownsHash) {
     if (!ownsHash && isTaken(hash, old.order().holdsSecret())) {
-      return new Taken(hash);
+      return new Taken(hash, true);
     }
     List<Settlement> legs =
         suspense.legsUnder(hash).stream().filter(old::lacks).distinct().toList();
@@ -107,8 +114,34 @@ record Traces(
                 .map(suspense::allocatedTo)
                 .filter(Objects::nonNull)
                 .anyMatch(old::books);
+    if (!isItsOwn
+        && legs.stream()
+            .map(suspense::payerOf)
+            .anyMatch(payer -> payer != HolderCode.OWN && payer != old.code())) {
+      return new Taken(hash, false);
+    }
     long sides = legs.stream().map(Settlement::direction).distinct().count();
     return new Legs(hash, legs, sides == old.lacking().size(), isItsOwn);
+  }
+
+  /**
+   * Its reference has settled just these legs, under a hash that it cannot work out: a guess with
+   * another deadline, or a match whose seller left out its mark. A code is short and covers no
+   * account, so the legs are its own only once an operator has allocated them to it.
+   */
+  private @Nullable Trace byCode(HashLock hash, OldRequest old) {
+    if (under(hash, old, false) instanceof Legs found && found.isWhole() && isRecent(hash)) {
+      return found.isItsOwn() ? found : new OtherVersion(hash);
+    }
+    return null;
+  }
+
+  /** Whether it may be an unclaimed trade, sent again with another reference or deadline. */
+  boolean looksUnclaimed(OldRequest old) {
+    return old.hash() == null
+        && old.order().kind() == Kind.TRADE
+        && old.lacking().entrySet().stream()
+            .anyMatch(leg -> suspense.hasUnclaimedTrade(leg.getKey(), leg.getValue()));
   }
 
   private boolean isTaken(HashLock hash, boolean holdsSecret) {
