@@ -327,7 +327,7 @@ final class Deposer {
             ? context
                 .seals()
                 .via(
-                    holder,
+                    HolderCode.forParent(holder, config.role()),
                     attempt.hash(),
                     settlement.isDebit() ? attempt.cutoff().epochMillis() : 0)
             : Via.NONE;

@@ -4,9 +4,11 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.ResolvedLeg;
+import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.RecentPeak;
 import org.tidewater.protocol.message.Message;
@@ -152,8 +154,9 @@ final class Ascent {
   /** An institution gives none with an EXPECT, whose retries would show if the holder changed. */
   Via viaOf(OpenRecord record) {
     long cutoffMillis = record.isPayment() ? record.cutoffMillis() : 0;
-    return record.isPayment() || context.config().role().isHub()
-        ? context.seals().via(holders.codeOf(record), record.hash(), cutoffMillis)
+    Role role = context.config().role();
+    return record.isPayment() || role.isHub()
+        ? context.seals().via(HolderCode.forParent(holders.codeOf(record), role), record.hash(), cutoffMillis)
         : Via.NONE;
   }
 

@@ -3,6 +3,7 @@ package org.tidewater.ledger.seal;
 import java.nio.charset.StandardCharsets;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.table.Damage;
 import org.tidewater.protocol.value.LedgerName;
 
@@ -49,6 +50,11 @@ public final class HolderCode {
   public static int of(LedgerName child) {
     byte[] name = child.value().getBytes(StandardCharsets.UTF_8);
     return Damage.checksum(name, 0, name.length) | 1;
+  }
+
+  /** What a via may hide. An institution's does not depend on which fund it is for. */
+  public static int forParent(int code, Role role) {
+    return isChild(code) && !role.isHub() ? UNKNOWN : code;
   }
 
   public static boolean isChild(int code) {
