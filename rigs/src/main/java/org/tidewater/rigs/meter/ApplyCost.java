@@ -51,6 +51,7 @@ final class ApplyCost {
   private final NamedTrades names;
   private long nowMillis = -FUNDING_MILLIS;
   private int offered;
+  private int beats = 1;
 
   /** Funds the accounts, and stops at the workload's time zero. */
   ApplyCost(Workload workload, Pairing pairing) {
@@ -66,9 +67,9 @@ final class ApplyCost {
     runUntil(0);
   }
 
-  /** How many trades' sellers have instructed. */
-  int offered() {
-    return offered;
+  /** From now on, ledgers commit only on every so many of their beats. */
+  void commitEvery(int beats) {
+    this.beats = beats;
   }
 
   Collection<MeteredLedger> ledgers() {
@@ -94,7 +95,7 @@ final class ApplyCost {
       long phaseMillis = 0;
       for (MeteredLedger one : ledgers()) {
         phaseMillis += STEP_MILLIS;
-        if ((nowMillis + phaseMillis) % beatMillis(one.tier()) == 0) {
+        if ((nowMillis + phaseMillis) % (beats * beatMillis(one.tier())) == 0) {
           one.commit(ZERO_MILLIS + nowMillis);
         }
       }
