@@ -85,7 +85,8 @@ class ClaimTest extends LostSpanFixture {
     lose("beta");
 
     var _ = claim(tries.getFirst());
-    assertThat(claim(tries.getLast())).isEqualTo(new Result.Accepted(lookUp(tries.getLast()), true));
+    assertThat(claim(tries.getLast()))
+        .isEqualTo(new Result.Accepted(lookUp(tries.getLast()), true));
     assertThat(holdings()).containsExactly(0L, 40L, 600L);
   }
 

@@ -156,7 +156,9 @@ final class Ascent {
     long cutoffMillis = record.isPayment() ? record.cutoffMillis() : 0;
     Role role = context.config().role();
     return record.isPayment() || role.isHub()
-        ? context.seals().via(HolderCode.forParent(holders.codeOf(record), role), record.hash(), cutoffMillis)
+        ? context
+            .seals()
+            .via(HolderCode.forParent(holders.codeOf(record), role), record.hash(), cutoffMillis)
         : Via.NONE;
   }
 

@@ -61,10 +61,8 @@ final class Allocations {
   }
 
   static List<Allocated> read(ByteReader in) {
-    return in.readList(
-        _ ->
-            new Allocated(
-                Settlement.read(in), AccountPath.read(in), in.readLong(), HolderCode.OWN));
+    return in.readList(_ ->
+        new Allocated(Settlement.read(in), AccountPath.read(in), in.readLong(), HolderCode.OWN));
   }
 
   /** The books of 0.5.0 end before the payers. */

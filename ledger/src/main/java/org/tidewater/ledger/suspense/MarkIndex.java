@@ -12,8 +12,8 @@ import org.tidewater.ledger.seal.Mark;
 import org.tidewater.protocol.value.HashLock;
 
 /**
- * Finds settlements by either part of the {@link Mark} that this ledger left in their secrets, or by
- * the code that it left with their locks.
+ * Finds settlements by either part of the {@link Mark} that this ledger left in their secrets, or
+ * by the code that it left with their locks.
  */
 public final class MarkIndex {
   private static final HashLock LEAST = new HashLock(0, 0, 0, 0);

@@ -392,7 +392,8 @@ public final class Suspense {
       give(
           child == null ? entry : handDown(entry, child),
           new SuspenseEntry.Owner(split, entry.hiddenOrigin()));
-      remember(new Allocated(entry.settlement(), request.account(), context.nowMillis(), entry.payer()));
+      remember(
+          new Allocated(entry.settlement(), request.account(), context.nowMillis(), entry.payer()));
     }
     boolean done =
         allocated.under(request.hash()).stream()
@@ -464,7 +465,9 @@ public final class Suspense {
   private Frozen freeze() {
     List<SuspenseEntry> all = after(null).toList();
     return Frozen.inOrder(
-        Frozen.copyOf(this::writeAllocated), out -> out.writeList(all, SuspenseEntry::write), Frozen.copyOf(allocated::writePayers));
+        Frozen.copyOf(this::writeAllocated),
+        out -> out.writeList(all, SuspenseEntry::write),
+        Frozen.copyOf(allocated::writePayers));
   }
 
   private void writeAllocated(ByteWriter out) {
