@@ -39,6 +39,7 @@ import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.oversight.Proposals;
 import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.posting.AccountHistory;
+import org.tidewater.ledger.posting.LostSpans;
 import org.tidewater.ledger.posting.Postings;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.relay.Relay;
@@ -206,6 +207,11 @@ public final class Ledger implements StateMachine {
   @Override
   public Loss loss() {
     return parts.context.loss();
+  }
+
+  @Override
+  public LostSpans lostSpans() {
+    return parts.journal.lostSpans();
   }
 
   @Override
@@ -406,6 +412,10 @@ public final class Ledger implements StateMachine {
   }
 
   private Instruction explain(ClientId client, Instruction whole, Subtree viewer) {
+    if (whole.asLost() != null
+        && parts.reception.lostWork().hasSettled(client, whole.reference())) {
+      return whole.settledOtherwise();
+    }
     return shortfalls().explain(parts.reception.withNearMiss(client, whole, viewer));
   }
 

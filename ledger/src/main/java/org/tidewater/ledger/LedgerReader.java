@@ -32,6 +32,7 @@ import org.tidewater.ledger.liquidity.PausePolicies;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.oversight.Proposals;
 import org.tidewater.ledger.posting.AccountHistory;
+import org.tidewater.ledger.posting.LostSpans;
 import org.tidewater.ledger.posting.Postings;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.rulebook.Rulebook;
@@ -125,6 +126,9 @@ public interface LedgerReader {
   Recovery recovery();
 
   Loss loss();
+
+  /** Of every loss that these books have been through. */
+  LostSpans lostSpans();
 
   OldInstructions oldInstructions();
 
