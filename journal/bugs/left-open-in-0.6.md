@@ -4,7 +4,6 @@ Each is open, and none has a test yet.
 
 | Fault | How it is known | Cause | A way to mend it |
 |---|---|---|---|
-| A settled trade is taken again with a later deadline | Read, from the tests that were deleted | A guess's hash depends on its deadline, and the holds on look-alikes went with the quarantine | Refuse a new instruction whose pair and common id fit an unclaimed settlement |
 | A counterparty on 0.5.0 stays matched | Seen. Its cancel was not tried | That release heeds a denial only after its own cancel | None but its upgrade |
 
 Smaller ones:
