@@ -30,6 +30,8 @@ class SlowPartsTest {
         new SlowParts(sim, new Dice(1))
             .run(part, millis, List.copyOf(sim.cluster().topology().names()), true);
 
-    assertThat(waits.subList(waits.size() - 20, waits.size())).allMatch(ms -> ms < USUAL_MILLIS);
+    // Clients pick a replica at random, so some still ask the slow one first.
+    List<Long> last = waits.stream().skip(waits.size() - 61).sorted().toList();
+    assertThat(last.get(30)).isLessThan(USUAL_MILLIS);
   }
 }

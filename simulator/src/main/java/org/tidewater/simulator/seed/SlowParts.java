@@ -20,8 +20,8 @@ import org.tidewater.simulator.world.Violation.Promise;
  * queue takes longer to grow than the other stages last.
  */
 public final class SlowParts {
-  /** Half of the nearest deadline that a ledger takes. */
-  public static final int LONGEST_WAIT_MILLIS = 5_000;
+  /** Half of each trade's time. The deepest routes have over 20 commits, and each may be slow. */
+  private static final int LONGEST_WAIT_MILLIS = 10_000;
 
   private static final int GAP_MILLIS = 50;
   private static final int SLOW_MILLIS = 10_000;
