@@ -63,7 +63,7 @@ final class Applier {
             && parts.nextWorkMillis() > Math.max(timeMillis, parts.context.nowMillis());
     if (!(command instanceof Command.Recovering)) {
       parts.advanceTo(timeMillis);
-      parts.reception.lostWork().endWhatIsOwed();
+      parts.lostWork.endWhatIsOwed();
       parts.trees.runTimers();
       parts.context.runErrands();
       parts.parties.runTimers();
@@ -114,7 +114,7 @@ final class Applier {
           parts.context.loss().next(wentBackToMillis, untilMillis, restoredMillis, false));
     }
     if (awaited && !parts.recovery.awaitsParent()) {
-      parts.reception.lostWork().endWhatWaited();
+      parts.lostWork.endWhatWaited();
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.Credentials;
+import org.tidewater.ledger.admission.Pacer;
 import org.tidewater.ledger.archive.FinishedListing;
 import org.tidewater.ledger.audit.Export;
 import org.tidewater.ledger.book.BalanceSheet;
@@ -35,6 +36,7 @@ import org.tidewater.ledger.context.TotalsRule;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.liquidity.PausePolicies;
+import org.tidewater.ledger.listing.LockLister;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.oversight.Proposals;
 import org.tidewater.ledger.pair.Counterparties;
@@ -49,9 +51,6 @@ import org.tidewater.ledger.tape.FrozenTape;
 import org.tidewater.ledger.tape.HeapShelf;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
-import org.tidewater.ledger.trade.LockLister;
-import org.tidewater.ledger.trade.OpenWorkLister;
-import org.tidewater.ledger.trade.Pacer;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
@@ -73,8 +72,8 @@ import org.tidewater.protocol.value.Tree;
  * One ledger's whole state. The same commands at the same logged times give the same state, byte
  * for byte. Only {@link #apply} changes it.
  *
- * <p>To follow a trade, read {@link Applier}, {@code trade.Party}, then {@code relay.Relay}, then
- * the two venues in {@code match}.
+ * <p>To follow a trade, read {@link Applier}, {@code lifecycle.Phases} and {@code
+ * attempt.Attempts}, then {@code relay.Relay}, then the two venues in {@code match}.
  */
 public final class Ledger implements StateMachine {
   private final Parts parts;
@@ -210,7 +209,7 @@ public final class Ledger implements StateMachine {
 
   @Override
   public OldInstructions oldInstructions() {
-    return parts.reception.lostWork().count();
+    return parts.lostWork.count();
   }
 
   @Override
@@ -325,21 +324,18 @@ public final class Ledger implements StateMachine {
   }
 
   private LockLister lockLister(Locks.Query query, Set<Tree> inTrees) {
-    return new LockLister(
-        parts.parties, query, inTrees.stream().filter(config().role()::isIn).toList());
+    return parts.parties.locks(query, inTrees.stream().filter(config().role()::isIn).toList());
   }
 
   @Override
   public Scan<OpenInstructions> openInstructions(OpenInstructions.Query query, long wallMillis) {
-    return new OpenWorkLister(parts.parties)
-        .open(query, wallMillis)
-        .map(page -> shortfalls().explain(page));
+    return parts.parties.openWork().open(query, wallMillis).map(page -> shortfalls().explain(page));
   }
 
   @Override
   public Supplier<OpenInstructions> allOpenInstructions(
       OpenInstructions.Query query, long wallMillis) {
-    Supplier<OpenInstructions> all = new OpenWorkLister(parts.parties).allOpen(query, wallMillis);
+    Supplier<OpenInstructions> all = parts.parties.openWork().allOpen(query, wallMillis);
     Shortfalls frozen = new Shortfalls(parts.book.frozenFreeBalances());
     return () -> frozen.explainEachInTurn(all.get());
   }

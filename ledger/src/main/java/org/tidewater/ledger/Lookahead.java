@@ -70,10 +70,7 @@ final class Lookahead {
             : null;
     cash =
         role.isIn(Tree.CASH) ? parts.trees.relay(Tree.CASH).lookahead(holdings, venue, most) : null;
-    parties =
-        role == Role.INSTITUTION
-            ? new PartyLookahead(context, parts.parties, parts.archive, holdings, most)
-            : null;
+    parties = role == Role.INSTITUTION ? parts.parties.lookahead(holdings, most) : null;
   }
 
   /** Loads all that has been noted, and sums it. Each paragraph waits only for the one before. */

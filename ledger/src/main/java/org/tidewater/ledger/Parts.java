@@ -11,6 +11,7 @@ import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.RunningDigest;
 import org.tidewater.ledger.gazette.Gazette;
 import org.tidewater.ledger.gazette.Publisher;
+import org.tidewater.ledger.intake.Reception;
 import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.link.Route;
@@ -21,6 +22,8 @@ import org.tidewater.ledger.operate.Succession;
 import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.rebuild.Rebuild;
+import org.tidewater.ledger.recovery.LostWork;
+import org.tidewater.ledger.recovery.Precautions;
 import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.suspense.Suspense;
@@ -28,8 +31,6 @@ import org.tidewater.ledger.table.Salt;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.trade.Parties;
-import org.tidewater.ledger.trade.Precautions;
-import org.tidewater.ledger.trade.Reception;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Tree;
 
@@ -51,6 +52,7 @@ final class Parts {
   final Parties parties;
   final Recovery recovery;
   final Reception reception;
+  final LostWork lostWork;
   final Precautions precautions;
   final Suspense suspense;
   final Rebuild rebuild;
@@ -66,28 +68,28 @@ final class Parts {
     journal = new Journal(context, book, shelf);
     trees = new Trees(context, links, lag, counterparties.mailbox(), book, this::owner);
     archive = new Archive(context, book, shelf);
-    parties =
-        new Parties(
-            context, book, archive, journal, trees::relay, lag, counterparties, this::hasDesks);
     roster = new Roster(config, links, (tree, child) -> trees.addChild(tree, links.get(child)));
     gazette = new Gazette(context, links, child -> roster.hasChild(Tree.SECURITIES, child));
     recovery = new Recovery(context, links, trees, roster, () -> counterparties.count() > 0);
     Restrictions restrictions = new Restrictions(context, links, recovery, trees::withdrawExpects);
     suspense = new Suspense(context, book);
     rebuild = new Rebuild(context, links, book, recovery, suspense, new PartsInRebuild(this));
-    reception =
-        new Reception(
+    parties =
+        new Parties(
             context,
-            restrictions,
             book,
-            parties,
             archive,
-            roster,
-            counterparties,
             journal,
+            trees::relay,
+            lag,
+            counterparties,
+            restrictions,
+            roster,
             new Publisher(context, book, gazette),
             rebuild);
-    precautions = new Precautions(context, parties, reception, archive);
+    reception = parties.reception();
+    lostWork = parties.lostWork();
+    precautions = parties.precautions();
     context.memory().measureBy(this::usedBytes, book::heapBytes);
     context.whenALimitRises(trees::adviseChildren);
   }
@@ -119,7 +121,7 @@ final class Parts {
 
   /** The first timer of any trade, transfer or note, or now if a neighbour is owed a SPEAKS. */
   long nextWorkMillis() {
-    if (succession.hasNews() || reception.lostWork().owesWork()) {
+    if (succession.hasNews() || lostWork.owesWork()) {
       return context.nowMillis();
     }
     return Math.min(
@@ -149,8 +151,7 @@ final class Parts {
             trees.sections(parties::frozenNumbers, parties::get),
             archive.sections(),
             journal.sections(),
-            List.of(
-                context.seals().ticketMarks(), suspense.section(), reception.lostWork().section()),
+            List.of(context.seals().ticketMarks(), suspense.section(), lostWork.section()),
             rebuild.sections())
         .flatMap(List::stream)
         .toList();
@@ -158,10 +159,6 @@ final class Parts {
 
   private Holder.Owner owner(int slot) {
     return parties.at(slot);
-  }
-
-  private boolean hasDesks() {
-    return reception.credentials().hasDesks();
   }
 
   private void changed(Account account, Asset asset) {

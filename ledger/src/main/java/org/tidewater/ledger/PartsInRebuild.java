@@ -65,28 +65,28 @@ record PartsInRebuild(Parts parts) implements Workings {
     parts.advanceTo(timeMillis);
     parts.trees.forgetRecords();
     parts.links.all().forEach(link -> parts.context.levels().doubt(link.neighbour()));
-    parts.reception.lostWork().forgetRecords();
+    parts.lostWork.forgetRecords();
   }
 
   @Override
   public void restateInstructions() {
-    parts.reception.lostWork().restateAll();
+    parts.lostWork.restateAll();
     parts.counterparties.rebuilt();
   }
 
   @Override
   public Stream<Testimony.Awaited> awaitedLegs() {
-    return parts.reception.lostWork().awaitedLegs();
+    return parts.lostWork.awaitedLegs();
   }
 
   @Override
   public void offerToAll() {
-    parts.reception.lostWork().offerToAll();
+    parts.lostWork.offerToAll();
   }
 
   @Override
   public void offer(HashLock hash) {
-    parts.reception.lostWork().offer(hash);
+    parts.lostWork.offer(hash);
   }
 
   @Override

@@ -30,7 +30,7 @@ final class SnapshotCodec {
             ? StoredSections.of(books)
             : Migrations.open(header.version(), books, parts.context.config());
     stored.restore(parts.sections());
-    VersionFour.complete(header.version(), parts.parties, parts.reception);
+    VersionFour.complete(header.version(), parts.parties.naming(), parts.reception);
     parts.digest.resumeAt(header.digest());
   }
 }

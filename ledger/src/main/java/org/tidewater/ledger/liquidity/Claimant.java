@@ -33,7 +33,7 @@ public abstract class Claimant extends Row {
   private static final Field SINCE_FLOW = LAYOUT.word();
   private static final Field DUE_FLOW = LAYOUT.word();
 
-  protected static final int CLAIM_WORDS = LAYOUT.words();
+  public static final int CLAIM_WORDS = LAYOUT.words();
 
   protected Claimant(Rows<?> rows, int slot) {
     super(rows, slot);

@@ -4,9 +4,9 @@ import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.intake.Reception;
+import org.tidewater.ledger.naming.Naming;
 import org.tidewater.ledger.section.StoredSections;
-import org.tidewater.ledger.trade.Parties;
-import org.tidewater.ledger.trade.Reception;
 import org.tidewater.protocol.wire.ByteReader;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -37,10 +37,10 @@ public final class VersionFour {
   }
 
   /** The steps that need the restored parts, and not only their bytes. */
-  public static void complete(int version, Parties parties, Reception reception) {
+  public static void complete(int version, Naming naming, Reception reception) {
     if (version == VERSION) {
       // It stored no listing for an instruction that had sent no note.
-      parties.naming().enterAll();
+      naming.enterAll();
       // It kept the request for approval of an instruction that had ended without one.
       reception
           .proposals()

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.Credentials;
 import org.tidewater.ledger.command.Access;
@@ -45,24 +46,25 @@ public final class Oversight {
   private final Journal journal;
   private final Credentials credentials;
   private final Predicate<Command.Request> isSoAlready;
-  private final Clerk clerk;
+  private final Supplier<Clerk> clerk;
 
   /**
    * {@code isSoAlready} tells an account, a credential or a card about which nothing can change.
+   * The clerk is made after this.
    */
   public Oversight(
       Context context,
       Journal journal,
       Credentials credentials,
       Predicate<Command.Request> isSoAlready,
-      Clerk clerk) {
+      Supplier<Clerk> clerk) {
     this.context = context;
     this.journal = journal;
     this.credentials = credentials;
     this.isSoAlready = isSoAlready;
     this.clerk = clerk;
     this.proposals =
-        new Proposals(one -> isOpen(clerk.lookUpBriefly(one.client(), one.reference())));
+        new Proposals(one -> isOpen(clerk.get().lookUpBriefly(one.client(), one.reference())));
   }
 
   public Proposals proposals() {
@@ -128,7 +130,7 @@ public final class Oversight {
   /** Whether the books have what it asks for, or its reference, as 0.4.0 could leave them. */
   private boolean isOvertaken(Proposal proposal) {
     return proposal.request() instanceof Command.Instruct move
-        ? clerk.lookUpBriefly(move.client(), move.reference()) != null
+        ? clerk.get().lookUpBriefly(move.client(), move.reference()) != null
         : isSoAlready.test(proposal.request());
   }
 
@@ -162,7 +164,7 @@ public final class Oversight {
     boolean endsCard =
         proposal.request() instanceof Carding.Add && proposal.state() == Proposal.State.WAITING;
     if ((proposal.endsForGood() || endsCard) && !isOvertaken(proposal)) {
-      clerk.refuseForGood(proposal.request(), answer);
+      clerk.get().refuseForGood(proposal.request(), answer);
     }
   }
 
@@ -171,7 +173,7 @@ public final class Oversight {
     Proposal ahead = after == null ? null : proposals.move(items.client(), after);
     list.begin(
         items.items(),
-        after != null && ahead == null && !clerk.hasAnswered(items.client(), after),
+        after != null && ahead == null && !clerk.get().hasAnswered(items.client(), after),
         ifQueueWaits(ahead) != null || after == null
             ? ahead
             : ifQueueWaits(proposals.followedBy(items.client(), after)));
@@ -261,8 +263,8 @@ public final class Oversight {
   private Result control(Control control, Sender sender) {
     Proposal stopping =
         proposals.stopping(control.client(), control.reference(), context.nowMillis());
-    Instruction before = clerk.lookUpBriefly(control.client(), control.reference());
-    Result result = clerk.carryOut(control, sender.grant());
+    Instruction before = clerk.get().lookUpBriefly(control.client(), control.reference());
+    Result result = clerk.get().carryOut(control, sender.grant());
     if (before != null
         && result instanceof Result.Accepted after
         && hasActed(control, before, after.instruction())) {
@@ -306,17 +308,17 @@ public final class Oversight {
 
   /** One that is behind a waiting move is judged in its turn, since that move may fund it. */
   private boolean mayQueue(Command.Instruct move) {
-    return switch (clerk.rehearse(move, context.nowMillis())) {
+    return switch (clerk.get().rehearse(move, context.nowMillis())) {
       case Result.Done _ -> true;
       case Result.Accepted _ -> false;
       case Result.Refused refused ->
           refused.reason().usesUpReferenceOf(move.order())
-              && !clerk.hasAnswered(move.client(), move.reference());
+              && !clerk.get().hasAnswered(move.client(), move.reference());
     };
   }
 
   private boolean isNew(Command.Instruct request) {
-    return clerk.rehearse(request, context.nowMillis()) instanceof Result.Done;
+    return clerk.get().rehearse(request, context.nowMillis()) instanceof Result.Done;
   }
 
   private Result propose(Command.Request request, Sender sender) {
@@ -362,7 +364,7 @@ public final class Oversight {
           ? Result.DONE
           : new Result.Refused(Refusal.DECIDED_OTHERWISE, Field.NONE);
     } else if (proposal.request() instanceof Command.Cancel named
-        && !isOpen(clerk.lookUpBriefly(named.client(), named.reference()))) {
+        && !isOpen(clerk.get().lookUpBriefly(named.client(), named.reference()))) {
       return new Result.Refused(Refusal.UNKNOWN_PROPOSAL, Field.NONE);
     } else if (isOvertaken(proposal)) {
       proposals.remove(proposal);
@@ -402,9 +404,11 @@ public final class Oversight {
   private Result approve(Proposal proposal) {
     if (proposal.request() instanceof Command.Cancel(var client, var reference)) {
       // Any other hold on it stays, for whoever may release that.
-      Standing standing = requireNonNull(clerk.lookUpBriefly(client, reference)).standing();
-      return clerk.markApproved(
-          client, reference, requireNonNull(standing).cause() == Standing.Cause.APPROVAL);
+      Standing standing = requireNonNull(clerk.get().lookUpBriefly(client, reference)).standing();
+      return clerk
+          .get()
+          .markApproved(
+              client, reference, requireNonNull(standing).cause() == Standing.Cause.APPROVAL);
     }
     return carryOut(asListed(proposal.request()), proposal.maker());
   }
@@ -418,9 +422,9 @@ public final class Oversight {
 
   private Result reject(Proposal proposal) {
     if (proposal.request() instanceof Command.Cancel cancel) {
-      Result result = clerk.carryOut(cancel, null);
+      Result result = clerk.get().carryOut(cancel, null);
       if (result instanceof Result.Accepted after && isOpen(after.instruction())) {
-        clerk.markRejected(cancel.client(), cancel.reference());
+        clerk.get().markRejected(cancel.client(), cancel.reference());
       }
       return result;
     }
@@ -436,7 +440,7 @@ public final class Oversight {
     Result result =
         request instanceof Approving.SetRule change
             ? proposals.change(change)
-            : clerk.carryOut(request, sender.grant());
+            : clerk.get().carryOut(request, sender.grant());
     if (result instanceof Result.Accepted accepted
         ? accepted.created()
         : result instanceof Result.Done && !repeats) {

@@ -7,7 +7,7 @@ import org.tidewater.protocol.value.Secret;
  * A handle on one row, whose subclass names the fields. It may be kept only until the command ends,
  * because a freeze moves the row.
  */
-public abstract class Row {
+public abstract class Row implements Fields {
   private final long[] words;
   private final int start;
   private final int slot;
@@ -30,11 +30,13 @@ public abstract class Row {
     return slot;
   }
 
-  protected final long get(RowLayout.Field field) {
+  @Override
+  public final long get(RowLayout.Field field) {
     return (words[start + field.word()] >>> field.shift()) & field.mask();
   }
 
-  protected final void set(RowLayout.Field field, long value) {
+  @Override
+  public final void set(RowLayout.Field field, long value) {
     long others = words[start + field.word()] & ~(field.mask() << field.shift());
     put(field.word(), others | ((value & field.mask()) << field.shift()));
   }
@@ -44,34 +46,41 @@ public abstract class Row {
     words[start + word] = value;
   }
 
-  protected final boolean is(RowLayout.Field flag) {
+  @Override
+  public final boolean is(RowLayout.Field flag) {
     return get(flag) != 0;
   }
 
-  protected final void set(RowLayout.Field flag, boolean value) {
+  @Override
+  public final void set(RowLayout.Field flag, boolean value) {
     set(flag, value ? 1 : 0);
   }
 
-  protected final <E extends Enum<E>> E get(RowLayout.Field field, E[] constants) {
+  @Override
+  public final <E extends Enum<E>> E get(RowLayout.Field field, E[] constants) {
     return constants[(int) get(field)];
   }
 
   @SuppressWarnings("EnumOrdinal")
-  protected final void set(RowLayout.Field field, Enum<?> value) {
+  @Override
+  public final void set(RowLayout.Field field, Enum<?> value) {
     set(field, value.ordinal());
   }
 
   @SuppressWarnings("EnumOrdinal")
-  protected final boolean is(RowLayout.Field field, Enum<?> value) {
+  @Override
+  public final boolean is(RowLayout.Field field, Enum<?> value) {
     return get(field) == value.ordinal();
   }
 
-  protected final HashLock getHash(RowLayout.Wide field) {
+  @Override
+  public final HashLock getHash(RowLayout.Wide field) {
     int at = start + field.word();
     return new HashLock(words[at], words[at + 1], words[at + 2], words[at + 3]);
   }
 
-  protected final boolean holds(RowLayout.Wide field, HashLock hash) {
+  @Override
+  public final boolean holds(RowLayout.Wide field, HashLock hash) {
     int at = start + field.word();
     return words[at] == hash.word0()
         && words[at + 1] == hash.word1()
@@ -79,16 +88,19 @@ public abstract class Row {
         && words[at + 3] == hash.word3();
   }
 
-  protected final void set(RowLayout.Wide field, HashLock hash) {
+  @Override
+  public final void set(RowLayout.Wide field, HashLock hash) {
     set(field, hash.word0(), hash.word1(), hash.word2(), hash.word3());
   }
 
-  protected final Secret getSecret(RowLayout.Wide field) {
+  @Override
+  public final Secret getSecret(RowLayout.Wide field) {
     int at = start + field.word();
     return new Secret(words[at], words[at + 1], words[at + 2], words[at + 3]);
   }
 
-  protected final void set(RowLayout.Wide field, Secret secret) {
+  @Override
+  public final void set(RowLayout.Wide field, Secret secret) {
     set(field, secret.word0(), secret.word1(), secret.word2(), secret.word3());
   }
 

@@ -26,6 +26,13 @@ public final class RowLayout {
     this.words = words;
   }
 
+  /** For the fields that follow these, in what is left of the last word too. */
+  public RowLayout rest() {
+    RowLayout rest = new RowLayout(words);
+    rest.bitsLeft = bitsLeft;
+    return rest;
+  }
+
   public Field bits(int count) {
     if (count > bitsLeft) {
       words++;

@@ -1,62 +1,114 @@
 package org.tidewater.ledger.trade;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.access.Credentials;
+import org.tidewater.ledger.admission.OldAskers;
+import org.tidewater.ledger.admission.Pacer;
+import org.tidewater.ledger.admission.StartGate;
+import org.tidewater.ledger.agreement.Proofs;
 import org.tidewater.ledger.archive.Archive;
+import org.tidewater.ledger.attempt.Attempts;
+import org.tidewater.ledger.attempt.Parents;
 import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.book.HoldingLookahead;
+import org.tidewater.ledger.calendar.Days;
+import org.tidewater.ledger.calendar.HeardDates;
+import org.tidewater.ledger.calendar.Wakeups;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
+import org.tidewater.ledger.funding.InstructionClaimants;
+import org.tidewater.ledger.funding.Readiness;
+import org.tidewater.ledger.gazette.Publisher;
+import org.tidewater.ledger.instruction.Driver;
+import org.tidewater.ledger.instruction.Dues;
+import org.tidewater.ledger.instruction.Footprint;
+import org.tidewater.ledger.instruction.InstructionRow;
+import org.tidewater.ledger.instruction.InstructionTable;
+import org.tidewater.ledger.instruction.InstructionTimers;
+import org.tidewater.ledger.instruction.Sweeps;
+import org.tidewater.ledger.instrument.Rescaling;
+import org.tidewater.ledger.intake.AccessChanges;
+import org.tidewater.ledger.intake.Amendments;
+import org.tidewater.ledger.intake.Controls;
+import org.tidewater.ledger.intake.Dispatch;
+import org.tidewater.ledger.intake.Intake;
+import org.tidewater.ledger.intake.PastRefusals;
+import org.tidewater.ledger.intake.Reception;
+import org.tidewater.ledger.intake.References;
+import org.tidewater.ledger.intake.Vetting;
+import org.tidewater.ledger.lifecycle.Arrivals;
+import org.tidewater.ledger.lifecycle.Changes;
+import org.tidewater.ledger.lifecycle.Departures;
+import org.tidewater.ledger.lifecycle.Phases;
+import org.tidewater.ledger.lifecycle.Sponsorship;
 import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.link.Route;
 import org.tidewater.ledger.liquidity.Allocator;
+import org.tidewater.ledger.listing.InstructionViews;
+import org.tidewater.ledger.listing.LockLister;
+import org.tidewater.ledger.listing.OpenWorkLister;
+import org.tidewater.ledger.naming.Guesses;
+import org.tidewater.ledger.naming.Naming;
+import org.tidewater.ledger.naming.Revocations;
+import org.tidewater.ledger.operate.Restrictions;
+import org.tidewater.ledger.operate.Roster;
 import org.tidewater.ledger.oversight.Oversight;
 import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.posting.Journal;
+import org.tidewater.ledger.rebuild.Rebuild;
+import org.tidewater.ledger.recovery.Claims;
+import org.tidewater.ledger.recovery.LostWork;
+import org.tidewater.ledger.recovery.Precautions;
+import org.tidewater.ledger.recovery.Traces;
 import org.tidewater.ledger.relay.Holder;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.view.Locks;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Tree;
 
 /**
- * Wires together the parts that serve this ledger's open trades and transfers, and runs their
- * timers.
+ * Wires together the parts that serve this ledger's own instructions, and runs their timers. Each
+ * part is given those that it needs, and none is given this.
  */
 public final class Parties {
   private final Context context;
   private final Book book;
+  private final Archive archive;
+  private final Credentials credentials;
   private final Parents parents;
-  private final PartyTable table;
+  private final InstructionTable table;
+  private final InstructionTimers timers;
+  private final Sweeps sweeps;
+  private final Footprint footprint;
   private final Dues dues;
-  private final PartyViews views;
   private final Allocator allocator;
   private final Readiness readiness;
   private final StartGate gate;
   private final OldAskers oldAskers;
-  private final Naming naming;
-  private final Proofs proofs;
-  private final Days days;
+  private final Wakeups wakeups;
   private final HeardDates heardDates;
   private final Rescaling rescaling;
+  private final Guesses guesses;
   private final Revocations revocations;
-
-  private final PartyTimers timers;
-  private final Wakeups wakeups;
-
-  private final Footprint footprint;
+  private final Naming naming;
+  private final OpenWorkLister openWork;
+  private final Sponsorship sponsorship;
   private final Arrivals arrivals;
-  private final Departures departures;
-  private @Nullable LostWork lostWork;
-  private @Nullable Oversight oversight;
+  private final Phases phases;
+  private final Consumer<InstructionRow> advance;
+  private final Dispatch dispatch;
+  private final Reception reception;
+  private final LostWork lostWork;
+  private final Precautions precautions;
 
   public Parties(
       Context context,
@@ -66,128 +118,258 @@ public final class Parties {
       Function<Tree, Relay> relays,
       Lag lag,
       Counterparties counterparties,
-      BooleanSupplier hasDesks) {
+      Restrictions restrictions,
+      Roster roster,
+      Publisher publisher,
+      Rebuild rebuild) {
     this.context = context;
     this.book = book;
-    this.parents = new Parents(relays);
-    this.footprint = new Footprint(context.memory());
-    this.table = new PartyTable(context.salt());
-    this.timers = new PartyTimers(context, table);
-    this.days = new Days(context, this, journal);
-    this.wakeups = new Wakeups(context, table, timers, days);
-    this.heardDates = new HeardDates(context, table);
-    this.rescaling = new Rescaling(context, this, wakeups.newSweep());
-    this.revocations = new Revocations(context, this, wakeups.newSweep());
-    this.dues = new Dues(table, book);
-    this.allocator =
-        new Allocator(context, book, new PartyClaimants(context, table, this::party), hasDesks);
-    this.readiness = new Readiness(context, lag, allocator);
-    this.gate =
-        new StartGate(
-            context, table, relays, lag, row -> party(row).resume(), row -> party(row).withdraw());
-    this.oldAskers = new OldAskers(context, table, gate, wakeups.newSweep());
-    this.views = new PartyViews(this, context);
-    this.naming = new Naming(context, this, archive, lag, counterparties);
-    this.proofs = new Proofs(counterparties, context.levels());
-    this.arrivals = new Arrivals(context, this, timers, wakeups, archive);
-    this.departures = new Departures(context, this, table, wakeups, archive);
+    this.archive = archive;
+    credentials = new Credentials(context, this::hasInstructed);
+    Oversight oversight =
+        new Oversight(context, journal, credentials, this::isSoAlready, this::reception);
+
+    // Rows.
+    Driver driver = new LateDriver();
+    parents = new Parents(relays);
+    table = new InstructionTable(context.salt());
+    timers = new InstructionTimers(context, table);
+    sweeps = new Sweeps(table);
+    footprint = new Footprint(context.memory());
+    dues = new Dues(table, book, footprint);
+
+    // What an instruction may wait for. The order of the sweeps is part of a snapshot.
+    allocator =
+        new Allocator(
+            context, book, new InstructionClaimants(context, table, driver), credentials::hasDesks);
+    readiness = new Readiness(context, lag, allocator);
+    Pacer pacer =
+        new Pacer(
+            context, table, lag, (order, nowMillis) -> naming().noteWaitMillis(order, nowMillis));
+    gate = new StartGate(context, table, relays, lag, pacer, driver);
+    Days days =
+        new Days(context, book, journal, timers, number -> naming().matching().isBound(number));
+    wakeups = new Wakeups(context, table, timers, days, sweeps);
+    heardDates = new HeardDates(context, table);
+    Sweep byScale = sweeps.newSweep();
+    revocations = new Revocations(context, table, driver, sweeps.newSweep());
+    oldAskers = new OldAskers(context, table, gate, sweeps.newSweep());
+    guesses = new Guesses(context, lag, pacer);
+    naming =
+        new Naming(
+            context,
+            book,
+            archive,
+            counterparties,
+            table,
+            timers,
+            dues,
+            gate,
+            pacer,
+            days,
+            guesses,
+            revocations,
+            oversight,
+            driver);
+    rescaling =
+        new Rescaling(
+            context, book, table, timers, dues, allocator, naming.matching(), driver, byScale);
+    InstructionViews views =
+        new InstructionViews(context, book, parents, days, naming, revocations);
+    openWork = new OpenWorkLister(book, table, views, naming, revocations);
+
+    // From its arrival to its outcome.
+    sponsorship =
+        new Sponsorship(
+            context,
+            book,
+            dues,
+            allocator,
+            readiness,
+            gate,
+            pacer,
+            guesses,
+            revocations,
+            driver,
+            parents,
+            new Proofs(counterparties, context.levels()));
+    Attempts<InstructionRow> attempts = sponsorship.attempts();
+    Traces traces =
+        new Traces(context, archive, table, naming, rebuild.suspense(), rebuild.searches());
+    lostWork =
+        new LostWork(
+            context, book, archive, rebuild, table, timers, attempts, days, naming, oversight,
+            traces, driver);
+    precautions = new Precautions(context, archive, credentials, allocator, lostWork);
+    arrivals =
+        new Arrivals(
+            context, book, archive, table, timers, sweeps, footprint, dues, allocator, days, naming,
+            lostWork, driver);
+    Departures departures =
+        new Departures(
+            context,
+            book,
+            archive,
+            table,
+            sweeps,
+            footprint,
+            dues,
+            gate,
+            heardDates,
+            naming,
+            guesses,
+            oversight,
+            lostWork,
+            driver);
+    phases =
+        new Phases(
+            context,
+            book,
+            timers,
+            attempts,
+            allocator,
+            readiness,
+            gate,
+            pacer,
+            days,
+            rescaling,
+            naming,
+            revocations,
+            departures);
+    advance = phases::advance;
+    Changes changes =
+        new Changes(context, timers, footprint, allocator, readiness, naming, revocations, driver);
+
+    // Requests.
+    PastRefusals refusals = new PastRefusals(archive);
+    Amendments amendments =
+        new Amendments(table, days, naming, revocations, arrivals, departures, driver, refusals);
+    References references = new References(context, archive, table, views, refusals, amendments);
+    Vetting vetting =
+        new Vetting(
+            context, book, archive, credentials, table, footprint, parents, pacer, days, naming);
+    Claims claims =
+        new Claims(
+            context,
+            archive,
+            table,
+            arrivals,
+            departures,
+            driver,
+            references,
+            vetting,
+            lostWork,
+            traces);
+    Intake intake =
+        new Intake(
+            context,
+            book,
+            footprint,
+            allocator,
+            pacer,
+            views,
+            arrivals,
+            archive,
+            references,
+            vetting,
+            claims,
+            refusals,
+            amendments,
+            credentials,
+            oversight);
+    Controls controls =
+        new Controls(context, table, changes, references, refusals, oversight.proposals());
+    dispatch =
+        new Dispatch(
+            context,
+            book,
+            allocator,
+            journal,
+            restrictions,
+            roster,
+            publisher,
+            rebuild,
+            claims,
+            counterparties,
+            credentials,
+            refusals,
+            new AccessChanges(credentials, refusals),
+            intake,
+            controls);
+    reception =
+        new Reception(
+            context,
+            archive,
+            credentials,
+            table,
+            views,
+            pacer,
+            days,
+            oversight,
+            refusals,
+            references,
+            claims,
+            intake,
+            controls,
+            dispatch);
   }
 
-  void setPriority(PartyRow row, int priority) {
-    footprint.recount(row, () -> row.setPriority(priority));
-    timers.file(row);
-  }
-
-  /** Changes a party's legs. */
-  void restate(PartyRow row, Runnable change) {
-    footprint.recount(row, () -> dues.recount(row, change));
-  }
-
-  void setTimer(PartyRow row, long millis) {
-    timers.set(row, millis);
-  }
-
-  /** For one that may be waiting in an order that follows its hash. */
-  void rehash(PartyRow row, HashLock hash) {
-    if (row.asksLate()) {
-      gate.answered(row);
+  /** The phases are made after the parts that move instructions on. */
+  private final class LateDriver implements Driver {
+    @Override
+    public void advance(InstructionRow row) {
+      phases.advance(row);
     }
-    table.rehash(row, hash);
-    timers.file(row);
-    gate.rehashed(row);
+
+    @Override
+    public void resume(InstructionRow row) {
+      phases.resume(row);
+    }
+
+    @Override
+    public void withdraw(InstructionRow row) {
+      sponsorship.attempts().withdraw(row);
+    }
   }
 
-  long touchTimer(int slot) {
-    return timers.touch(slot);
+  private boolean hasInstructed(ClientId client) {
+    return archive.events().after(client, 0, 0).last() > 0 || arrivals.hasSeen(client);
   }
 
-  Party party(PartyRow row) {
-    return new Party(this, context, row);
+  private boolean isSoAlready(Command.Request request) {
+    return dispatch.isSoAlready(request);
   }
 
-  /** It is made after this, since a rebuild needs the parties. */
-  void consult(LostWork afterRebuilds) {
-    lostWork = afterRebuilds;
+  public Reception reception() {
+    return reception;
   }
 
-  void consult(Oversight ofRequests) {
-    oversight = ofRequests;
+  public LostWork lostWork() {
+    return lostWork;
   }
 
-  Oversight oversight() {
-    return requireNonNull(oversight);
+  public Precautions precautions() {
+    return precautions;
   }
 
-  LostWork lostWork() {
-    return requireNonNull(lostWork);
+  public Naming naming() {
+    return naming;
   }
 
-  List<PartyRow> oldestFirst() {
-    return PartyTable.oldestFirst(table.rows(), _ -> true);
+  public Allocator allocator() {
+    return allocator;
   }
 
-  Sweep newSweep() {
-    return wakeups.newSweep();
+  public OpenWorkLister openWork() {
+    return openWork;
   }
 
-  PartyTable table() {
-    return table;
+  public LockLister locks(Locks.Query query, List<Tree> trees) {
+    return new LockLister(book, table, parents, query, trees);
   }
 
-  Arrivals arrivals() {
-    return arrivals;
-  }
-
-  Departures departures() {
-    return departures;
-  }
-
-  Parents parents() {
-    return parents;
-  }
-
-  Footprint footprint() {
-    return footprint;
-  }
-
-  Revocations revocations() {
-    return revocations;
-  }
-
-  Days days() {
-    return days;
-  }
-
-  Rescaling rescaling() {
-    return rescaling;
-  }
-
-  HeardDates heardDates() {
-    return heardDates;
-  }
-
-  Dues dues() {
-    return dues;
+  public PartyLookahead lookahead(HoldingLookahead holdings, int most) {
+    return new PartyLookahead(table, timers, archive, holdings, context, allocator, most);
   }
 
   /** Brings the book's expected and promised figures up to date, for a read. */
@@ -195,40 +377,8 @@ public final class Parties {
     dues.countAll();
   }
 
-  PartyViews views() {
-    return views;
-  }
-
-  Book book() {
-    return book;
-  }
-
   public void widen(Command.Widen widen) {
     wakeups.widen(widen);
-  }
-
-  public Naming naming() {
-    return naming;
-  }
-
-  Proofs proofs() {
-    return proofs;
-  }
-
-  Pacer pacer() {
-    return gate.pacer();
-  }
-
-  StartGate gate() {
-    return gate;
-  }
-
-  Readiness readiness() {
-    return readiness;
-  }
-
-  public Allocator allocator() {
-    return allocator;
   }
 
   /** Whether some wait for a turn that depends on the lag of this route. */
@@ -246,7 +396,7 @@ public final class Parties {
 
   /** Null unless it is open. */
   public @Nullable HashLock hashOf(ClientId client, Reference reference) {
-    PartyRow row = table.find(client, reference);
+    InstructionRow row = table.find(client, reference);
     return row == null ? null : row.hash();
   }
 
@@ -265,20 +415,19 @@ public final class Parties {
   }
 
   public Holder.Owner at(int slot) {
-    return party(table.at(slot));
+    return sponsorship.holder(table.at(slot));
   }
 
   public Holder get(long number) {
-    return party(table.get(number));
+    return sponsorship.holder(table.get(number));
   }
 
   public void runTimers() {
     wakeups.runTimers();
     rescaling.runTimers();
     revocations.runTimers();
-
     gate.runCrowds();
-    timers.fire(row -> party(row).advance());
+    timers.fire(advance);
     readiness.runTimers();
     allocator.runTimers();
     oldAskers.runTimers();
@@ -294,7 +443,7 @@ public final class Parties {
     return Math.min(
         Math.min(
             Math.min(timers.nextMillis(), naming.matching().nextTimerMillis()),
-            Math.min(gate.nextTimerMillis(), wakeups.nextTimerMillis())),
+            Math.min(gate.nextTimerMillis(), sweeps.nextTimerMillis())),
         Math.min(allocator.nextTimerMillis(), readiness.nextTimerMillis()));
   }
 
@@ -303,19 +452,19 @@ public final class Parties {
     sections.add(arrivals.section());
     sections.addAll(allocator.sections());
     sections.addAll(gate.sections());
-    sections.add(wakeups.section());
+    sections.add(sweeps.section());
     sections.add(revocations.section());
     sections.add(Section.flat("probes", readiness::write, readiness::restore));
     sections.add(Section.flat("retries", timers::write, timers::restore));
     sections.add(Section.flat("headroom", context.headroom()::write, context.headroom()::restore));
     sections.addAll(naming.sections());
-    sections.add(naming.guesses().section());
+    sections.add(guesses.section());
     sections.add(heardDates.section());
     return sections;
   }
 
   /** The number of the instruction that is now in each slot, for any thread to ask later. */
   public IntToLongFunction frozenNumbers() {
-    return PartyTable.numbersIn(table.rows().freeze());
+    return InstructionTable.numbersIn(table.rows().freeze());
   }
 }

@@ -2,12 +2,17 @@ package org.tidewater.ledger.trade;
 
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
+import org.tidewater.ledger.attempt.AttemptRow.Giving;
 import org.tidewater.ledger.book.HoldingLookahead;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.RecentCredits;
+import org.tidewater.ledger.instruction.InstructionRow;
+import org.tidewater.ledger.instruction.InstructionTable;
+import org.tidewater.ledger.instruction.InstructionTimers;
+import org.tidewater.ledger.liquidity.Allocator;
 import org.tidewater.ledger.relay.RecordLookahead;
 import org.tidewater.ledger.table.Digests;
 import org.tidewater.protocol.value.Direction;
@@ -17,11 +22,11 @@ import org.tidewater.protocol.value.HashLock;
 public final class PartyLookahead implements RecordLookahead.Owners {
   private static final HashLock ANY_HASH = new HashLock(0, 0, 0, 0);
 
-  private final RecentCredits recentCredits;
-  private final Parties parties;
-  private final PartyTable table;
-  private final HoldingLookahead holdings;
+  private final InstructionTable table;
+  private final InstructionTimers timers;
   private final Archive archive;
+  private final HoldingLookahead holdings;
+  private final RecentCredits recentCredits;
   private final int[] slots;
 
   /** The leg that each will book, if any. */
@@ -33,20 +38,26 @@ public final class PartyLookahead implements RecordLookahead.Owners {
   private final Digests credited;
   private int size;
 
-  public PartyLookahead(
-      Context context, Parties parties, Archive archive, HoldingLookahead holdings, int most) {
-    this.recentCredits = context.recentCredits();
-    this.parties = parties;
-    this.table = parties.table();
-    this.holdings = holdings;
+  PartyLookahead(
+      InstructionTable table,
+      InstructionTimers timers,
+      Archive archive,
+      HoldingLookahead holdings,
+      Context context,
+      Allocator allocator,
+      int most) {
+    this.table = table;
+    this.timers = timers;
     this.archive = archive;
+    this.holdings = holdings;
+    recentCredits = context.recentCredits();
     slots = new int[most];
     postings = new Direction[most];
     references = new Digests(most);
     hashes = new Digests(most);
     archived = new Digests(2 * most);
     credited = new Digests(most);
-    holdings.alsoLoad(parties.allocator()::touchLine);
+    holdings.alsoLoad(allocator::touchLine);
   }
 
   @Override
@@ -93,14 +104,14 @@ public final class PartyLookahead implements RecordLookahead.Owners {
   public long loadRows() {
     long sum = 0;
     for (int i = 0; i < size; i++) {
-      sum += table.rows().touch(slots[i]) + parties.touchTimer(slots[i]);
+      sum += table.rows().touch(slots[i]) + timers.touch(slots[i]);
     }
     for (int i = 0; i < size; i++) {
       sum += postings[i] == null ? 0 : table.rows().attached(slots[i]).touch();
     }
     long seen = 0;
     for (int i = 0; i < size; i++) {
-      PartyRow row = table.at(slots[i]);
+      InstructionRow row = table.at(slots[i]);
       noteHolding(row, postings[i]);
       if (postings[i] != null) {
         // A bit that another party set costs only a needless load.
@@ -115,9 +126,9 @@ public final class PartyLookahead implements RecordLookahead.Owners {
     return sum + recentCredits.touchKeys(credited);
   }
 
-  private void noteHolding(PartyRow row, @Nullable Direction posting) {
+  private void noteHolding(InstructionRow row, @Nullable Direction posting) {
     Direction leg = posting != null ? posting : Direction.OUT;
-    if (row.has(leg) && (posting != null || row.giving() == PartyRow.Giving.OPEN)) {
+    if (row.has(leg) && (posting != null || row.giving() == Giving.OPEN)) {
       holdings.note(row.firstAccount(leg), row.asset(leg), posting != Direction.OUT);
     }
     if (posting == Direction.IN) {

@@ -1,6 +1,6 @@
 /**
- * A ledger's own instructions: taking them in, and playing the seller's or the buyer's part (rules
- * 4, 8 and 9).
+ * Wires together the parts that serve a ledger's own instructions, and orders their timers and
+ * sections.
  */
 @NullMarked
 package org.tidewater.ledger.trade;

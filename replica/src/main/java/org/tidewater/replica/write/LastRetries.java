@@ -2,9 +2,9 @@ package org.tidewater.replica.write;
 
 import java.util.BitSet;
 import java.util.Objects;
+import org.tidewater.ledger.admission.Pacer;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.trade.Pacer;
 import org.tidewater.protocol.ladder.Ladder;
 
 /**

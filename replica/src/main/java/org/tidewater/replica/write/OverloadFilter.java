@@ -10,12 +10,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.admission.Pacer;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.trade.Pacer;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
 

@@ -1,0 +1,108 @@
+package org.tidewater.ledger.instruction;
+
+import static org.tidewater.protocol.value.Direction.IN;
+import static org.tidewater.protocol.value.Direction.OUT;
+
+import java.util.BitSet;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.protocol.value.Direction;
+
+/**
+ * Counts the open legs of instructions among their accounts' expected and promised figures. Only
+ * readers want those, and most instructions end within a second. So one is counted when somebody
+ * reads, or when too many wait to be, and usually never. No result depends on which have been.
+ */
+public final class Dues {
+  /** A read counts all of these first, in about 10 ms at the worst. */
+  static final int MOST_UNCOUNTED = 8_192;
+
+  private final InstructionTable table;
+  private final Book book;
+  private final Footprint footprint;
+
+  /** By slot. */
+  private final BitSet uncounted = new BitSet();
+
+  private int uncountedCount;
+
+  /** Goes round the slots, so that instructions which stay open make way for new ones. */
+  private int hand;
+
+  public Dues(InstructionTable table, Book book, Footprint footprint) {
+    this.table = table;
+    this.book = book;
+    this.footprint = footprint;
+  }
+
+  public void opened(InstructionRow row) {
+    uncounted.set(row.slot());
+    uncountedCount++;
+    if (row.weight() > 1) {
+      count(row);
+    } else if (uncountedCount > MOST_UNCOUNTED) {
+      countNext();
+    }
+  }
+
+  /** Just before the leg is marked as booked. */
+  public void booked(InstructionRow row, Direction direction) {
+    if (row.isCounted()) {
+      change(row, direction, -1);
+    }
+  }
+
+  /** Just before the instruction is marked as finished. */
+  public void finished(InstructionRow row) {
+    if (row.isCounted()) {
+      change(row, IN, -1);
+      change(row, OUT, -1);
+    } else {
+      strikeOff(row);
+    }
+  }
+
+  /** Around a change to its legs. */
+  public void restate(InstructionRow row, Runnable change) {
+    footprint.recount(row, () -> recount(row, change));
+  }
+
+  private void recount(InstructionRow row, Runnable change) {
+    booked(row, OUT);
+    booked(row, IN);
+    change.run();
+    if (row.isCounted()) {
+      change(row, OUT, 1);
+      change(row, IN, 1);
+    }
+  }
+
+  public void countAll() {
+    while (uncountedCount > 0) {
+      countNext();
+    }
+  }
+
+  private void countNext() {
+    int slot = uncounted.nextSetBit(hand + 1);
+    hand = slot >= 0 ? slot : uncounted.nextSetBit(0);
+    count(table.at(hand));
+  }
+
+  private void count(InstructionRow row) {
+    strikeOff(row);
+    row.markCounted();
+    change(row, IN, 1);
+    change(row, OUT, 1);
+  }
+
+  private void strikeOff(InstructionRow row) {
+    uncounted.clear(row.slot());
+    uncountedCount--;
+  }
+
+  private void change(InstructionRow row, Direction direction, int sign) {
+    if (row.has(direction) && !row.isFinished() && !row.isBooked(direction)) {
+      book.countDue(row.stake(direction, book), direction, sign);
+    }
+  }
+}

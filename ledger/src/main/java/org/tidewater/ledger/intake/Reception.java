@@ -1,0 +1,277 @@
+package org.tidewater.ledger.intake;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.access.AccessCheck;
+import org.tidewater.ledger.access.Credentials;
+import org.tidewater.ledger.admission.Pacer;
+import org.tidewater.ledger.archive.Archive;
+import org.tidewater.ledger.archive.Subject;
+import org.tidewater.ledger.calendar.Days;
+import org.tidewater.ledger.command.Abridgement;
+import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.Carding;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Grant;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Rights;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.instruction.InstructionRow;
+import org.tidewater.ledger.instruction.InstructionTable;
+import org.tidewater.ledger.listing.InstructionViews;
+import org.tidewater.ledger.oversight.Clerk;
+import org.tidewater.ledger.oversight.MoveList;
+import org.tidewater.ledger.oversight.Oversight;
+import org.tidewater.ledger.oversight.Proposals;
+import org.tidewater.ledger.oversight.Sender;
+import org.tidewater.ledger.rulebook.InstrumentList;
+
+/** Takes clients' requests, and lets each through if its sender, its turn and four eyes allow. */
+public final class Reception implements Clerk {
+  private static final Result OUT_OF_TURN = new Result.Refused(Refusal.OUT_OF_TURN, Field.NONE);
+  private static final Result JUST_LISTED = new Result.Refused(Refusal.JUST_LISTED, Field.NONE);
+
+  private static final Result BOOKS_LOST = new Result.Refused(Refusal.BOOKS_LOST, Field.NONE);
+
+  private final Context context;
+  private final Archive archive;
+  private final Credentials credentials;
+  private final InstructionTable table;
+  private final InstructionViews views;
+  private final Pacer pacer;
+  private final Days days;
+  private final Oversight oversight;
+  private final PastRefusals refusals;
+  private final References references;
+  private final OldClaims claims;
+  private final Intake intake;
+  private final Controls controls;
+  private final Dispatch dispatch;
+  private final AccessCheck accessCheck;
+
+  public Reception(
+      Context context,
+      Archive archive,
+      Credentials credentials,
+      InstructionTable table,
+      InstructionViews views,
+      Pacer pacer,
+      Days days,
+      Oversight oversight,
+      PastRefusals refusals,
+      References references,
+      OldClaims claims,
+      Intake intake,
+      Controls controls,
+      Dispatch dispatch) {
+    this.context = context;
+    this.archive = archive;
+    this.credentials = credentials;
+    this.table = table;
+    this.views = views;
+    this.pacer = pacer;
+    this.days = days;
+    this.oversight = oversight;
+    this.refusals = refusals;
+    this.references = references;
+    this.claims = claims;
+    this.intake = intake;
+    this.controls = controls;
+    this.dispatch = dispatch;
+    this.accessCheck = new AccessCheck(credentials, this::lookUpBriefly);
+  }
+
+  public Result serve(Command.Request sent) {
+    MoveList list = oversight.list();
+    boolean inList = list.next();
+    Command.Request request = ifOfThisEpoch(sent);
+    if (request == null) {
+      return BOOKS_LOST;
+    }
+    Result result = isMisread(request) ? JUST_LISTED : oversee(request);
+    boolean waits = inList && oversight.endTurn(request);
+    if (inList && result instanceof Result.Refused refused) {
+      if (refused.reason().putsOff()) {
+        list.putOff();
+      } else if (list.isOutOfTurn()) {
+        return OUT_OF_TURN;
+      } else if (!waits) {
+        refusals.noteItem(request, refused);
+      }
+    }
+    return result;
+  }
+
+  /** Null for one that was sent to other books, whose answer to it may be lost. */
+  private Command.@Nullable Request ifOfThisEpoch(Command.Request sent) {
+    long epoch = sent instanceof Command.InEpoch wrapped ? wrapped.epoch() : 0;
+    Command.Request request = sent instanceof Command.InEpoch wrapped ? wrapped.request() : sent;
+    return epoch == context.loss().epoch() || isTheServersOwn(request) ? request : null;
+  }
+
+  private static boolean isTheServersOwn(Command.Request request) {
+    return request instanceof Command.MemoryShare
+        || request instanceof Command.Shipped
+        || request instanceof Command.Amended
+        || request instanceof Command.InOrder;
+  }
+
+  /** A fraction that was read before its ISIN was listed would not be known for a copy. */
+  private boolean isMisread(Command.Request request) {
+    InstrumentList listed = context.rulebook().instruments();
+    Command.Request asked = Access.unsigned(request);
+    return listed.size() > 0
+        && (asked instanceof Command.Claim claim ? claim.request() : asked)
+            instanceof Command.Instruct sent
+        && !sent.order()
+            .equals(
+                sent.order()
+                    .rescaled(asset -> asset.decimals() == 0 ? asset : listed.resolve(asset)));
+  }
+
+  /** No list runs on into the next entry, so no snapshot need hold one. */
+  public void endEntry() {
+    oversight.list().end();
+  }
+
+  private Result oversee(Command.Request request) {
+    return switch (request) {
+      case Command.Instruct sent ->
+          oversight.serve(sent, Sender.fromFile(sent.client(), Rights.TRADER));
+      case Access.Signed signed -> serveSigned(signed);
+      case Access.FromFile sent ->
+          oversight.serve(sent.request(), Sender.fromFile(sent.client(), sent.rights()));
+      default -> oversight.serve(request, Sender.SERVER);
+    };
+  }
+
+  public int grounds() {
+    return dispatch.grounds();
+  }
+
+  public boolean wasTurnedAway(ClientId client, String digest, long afterRefusal) {
+    return refusals.stands(Subject.screened(client, digest), client, afterRefusal);
+  }
+
+  public Proposals proposals() {
+    return oversight.proposals();
+  }
+
+  @Override
+  public Result carryOut(Command.Request request, @Nullable Grant signer) {
+    return dispatch.carryOut(request, signer);
+  }
+
+  private Result serveSigned(Access.Signed signed) {
+    Result.Refused refused = accessCheck.check(signed);
+    if (refused != null && refused.reason() != Refusal.UNKNOWN_REFERENCE) {
+      return refused;
+    }
+    Grant signer = requireNonNull(credentials.find(signed.signer())).grant();
+    return refused != null && signed.request() instanceof Control control
+        ? controls.unknown(control, signer.client())
+        : oversight.serve(signed.request(), Sender.of(signer));
+  }
+
+  @Override
+  public boolean hasAnswered(ClientId client, Reference reference) {
+    return lookUpBriefly(client, reference) != null
+        || refusals.binding(Subject.reference(client, reference)) != null;
+  }
+
+  @Override
+  public void refuseForGood(Command.Request request, Result.Refused answer) {
+    if (request instanceof Command.Instruct move) {
+      archive.seed(move.entropy());
+      refusals.note(move, answer);
+    } else if (request instanceof Carding.Add card) {
+      refusals.note(card, answer);
+    } else {
+      refusals.keep(Subject.issue((Access.Issue) request), answer);
+    }
+  }
+
+  @Override
+  public void markRejected(ClientId client, Reference reference) {
+    controls.reject(client, reference);
+  }
+
+  @Override
+  public Result markApproved(ClientId client, Reference reference, boolean lifts) {
+    return controls.approve(client, reference, lifts);
+  }
+
+  public Credentials credentials() {
+    return credentials;
+  }
+
+  public @Nullable Instruction lookUp(
+      ClientId client, Reference reference, Abridgement abridgement) {
+    return references.lookUp(client, reference, abridgement);
+  }
+
+  public Instruction withNearMiss(ClientId client, Instruction view, Subtree viewer) {
+    InstructionRow row = view.isUnmatched() ? table.find(client, view.reference()) : null;
+    return row == null ? view : views.withNearMiss(view, row, viewer);
+  }
+
+  @Override
+  public @Nullable Instruction lookUpBriefly(ClientId client, Reference reference) {
+    return lookUp(client, reference, Abridgement.BRIEF);
+  }
+
+  public boolean paces(Command.Request request, long nowMillis) {
+    return Access.unsigned(request) instanceof Command.Instruct instruct
+        && instruct.order() instanceof Order.Settle order
+        && pacer.paces(days.timed(order, nowMillis), nowMillis);
+  }
+
+  public BitSet wouldPutOff(
+      List<? extends Command.Request> requests, long nowMillis, Pacer.Ahead ahead) {
+    BitSet places = new BitSet();
+    for (int place = 0; place < requests.size() && pacer.isOn(ahead, nowMillis); place++) {
+      if (paces(requests.get(place), nowMillis)) {
+        Command.Instruct sale = (Command.Instruct) Access.unsigned(requests.get(place));
+        Order.Settle timed = days.timed((Order.Settle) sale.order(), nowMillis);
+        if (pacer.admits(timed, ahead, nowMillis)) {
+          ahead = new Pacer.Ahead(ahead.trades() + 1, ahead.queuedMillis());
+        } else if (lookUpBriefly(sale.client(), sale.reference()) == null) {
+          places.set(place);
+        }
+      }
+    }
+    return places;
+  }
+
+  /** What an instruction would be told if there were room for it, or DONE if it would be new. */
+  public Result rehearseAsSent(Command.Request request, long nowMillis) {
+    Command.Request current = ifOfThisEpoch(request);
+    return current == null ? BOOKS_LOST : rehearse(current, nowMillis);
+  }
+
+  @Override
+  public Result rehearse(Command.Request request, long nowMillis) {
+    Result answer = request instanceof Access.Signed signed ? accessCheck.check(signed) : null;
+    Command.Instruct instruct = claims.marked((Command.Instruct) Access.unsigned(request));
+    if (answer == null) {
+      answer = oversight.rehearse(instruct, nowMillis);
+    }
+    return answer != null ? answer : intake.rehearse(instruct, nowMillis);
+  }
+
+  /** Why it would refuse every new instruction, or null if it would not. */
+  public @Nullable Refusal whyClosed() {
+    return intake.whyClosed();
+  }
+}

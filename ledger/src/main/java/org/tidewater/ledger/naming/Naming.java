@@ -1,0 +1,424 @@
+package org.tidewater.ledger.naming;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.admission.Pacer;
+import org.tidewater.ledger.admission.StartGate;
+import org.tidewater.ledger.agreement.AgreementRow.Pairing;
+import org.tidewater.ledger.archive.Archive;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.calendar.Days;
+import org.tidewater.ledger.command.ByName;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Match;
+import org.tidewater.ledger.command.MatchTerms;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.instruction.Driver;
+import org.tidewater.ledger.instruction.Dues;
+import org.tidewater.ledger.instruction.InstructionRow;
+import org.tidewater.ledger.instruction.InstructionRow.Course;
+import org.tidewater.ledger.instruction.InstructionTable;
+import org.tidewater.ledger.instruction.InstructionTimers;
+import org.tidewater.ledger.matching.Matching;
+import org.tidewater.ledger.matching.Principals;
+import org.tidewater.ledger.oversight.Oversight;
+import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.pair.Counterparty;
+import org.tidewater.ledger.seal.Mark;
+import org.tidewater.ledger.seal.Seals;
+import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.table.Timers;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.protocol.value.Tree;
+
+/**
+ * Takes an instruction by name from its guess, through {@link Matching}, to a hash that it can
+ * settle under. A guess and a match never share a hash, so each settles or fails by itself.
+ */
+public final class Naming implements Principals {
+  private final Context context;
+  private final Book book;
+  private final Archive archive;
+  private final Counterparties counterparties;
+  private final InstructionTable table;
+  private final InstructionTimers timers;
+  private final Dues dues;
+  private final StartGate gate;
+  private final Pacer pacer;
+  private final Days days;
+  private final Guesses guesses;
+  private final Revocations revocations;
+  private final Oversight oversight;
+  private final Driver driver;
+  private final Matching matching;
+
+  public Naming(
+      Context context,
+      Book book,
+      Archive archive,
+      Counterparties counterparties,
+      InstructionTable table,
+      InstructionTimers timers,
+      Dues dues,
+      StartGate gate,
+      Pacer pacer,
+      Days days,
+      Guesses guesses,
+      Revocations revocations,
+      Oversight oversight,
+      Driver driver) {
+    this.context = context;
+    this.book = book;
+    this.archive = archive;
+    this.counterparties = counterparties;
+    this.table = table;
+    this.timers = timers;
+    this.dues = dues;
+    this.gate = gate;
+    this.pacer = pacer;
+    this.days = days;
+    this.guesses = guesses;
+    this.revocations = revocations;
+    this.oversight = oversight;
+    this.driver = driver;
+    this.matching = new Matching(context, counterparties, this);
+  }
+
+  public long noteWaitMillis(Order.Settle order, long nowMillis) {
+    Counterparty other = counterpartyOf(order);
+    return other == null ? 0 : matching.waitMillis(other, order.latestDeadline(), nowMillis);
+  }
+
+  public Matching matching() {
+    return matching;
+  }
+
+  public @Nullable Counterparty counterpartyOf(Order.Settle order) {
+    PartyName name = order.names().counterparty();
+    return name == null ? null : counterparties.find(name);
+  }
+
+  /** As {@link Counterparties#withLedger}. */
+  public Stream<Counterparty> counterpartiesAt(PartyName ledger) {
+    return counterparties.withLedger(ledger);
+  }
+
+  /** That of the allegement which it accepts, if there is one. */
+  public SettlementDate allegedDate(Order.Settle order) {
+    Counterparty other = counterpartyOf(order);
+    ByName byName = order.byName();
+    return other == null || byName == null
+        ? SettlementDate.NONE
+        : matching.allegements().dateOf(other.number(), byName.allegement());
+  }
+
+  /** For a new row. Returns the hash that it starts with. */
+  public HashLock begin(InstructionRow row, Command.Instruct request, int original, long age) {
+    Order.Settle order = (Order.Settle) request.order();
+    Counterparty other = name(row, request, original);
+    MatchTerms terms = MatchTerms.of(order, context.hasher());
+    HashLock hash = tryGuess(row, order, other, terms);
+    enter(row, order, terms, age);
+    return hash != null ? hash : offerOf(row);
+  }
+
+  public Counterparty name(InstructionRow row, Command.Instruct request, int original) {
+    Order.Settle order = (Order.Settle) request.order();
+    Counterparty other = requireNonNull(counterpartyOf(order));
+    row.name(other.number(), requireNonNull(request.secret()), order, original);
+    return other;
+  }
+
+  private @Nullable HashLock tryGuess(
+      InstructionRow row, Order.Settle order, Counterparty other, MatchTerms terms) {
+    if (isGuessable(order)
+        && !other.mayBeInside()
+        && row.notBeforeMillis() <= context.nowMillis()) {
+      Secret guess = other.guess(order.holdsSecret(), terms);
+      HashLock hash = context.hasher().hash(guess);
+      if (matching.isWorthAGuess(other.number(), terms) && !hasPlayed(hash, order.holdsSecret())) {
+        row.setSecret(guess);
+        row.guessUntil(guesses.reviewMillis(row));
+        return hash;
+      }
+    }
+    return null;
+  }
+
+  /** The hashes that it may have guessed, since a card may have been rotated meanwhile. */
+  public Stream<HashLock> guessOf(Order.Settle order) {
+    Counterparty other = counterpartyOf(order);
+    return other != null && other.isLive() && isGuessable(order)
+        ? other.guesses(order.holdsSecret(), MatchTerms.of(order)).map(context.hasher()::hash)
+        : Stream.empty();
+  }
+
+  HashLock offerOf(InstructionRow row) {
+    return context.hasher().hash(Mark.stem(row.ownSecret()));
+  }
+
+  /** As {@link Matching#bequeath}. */
+  public long bequeath(InstructionRow amended, Command.Instruct next) {
+    return matching.bequeath(
+        amended.number(), context.hasher().hash(Mark.stem(requireNonNull(next.secret()))));
+  }
+
+  /** Before it is hidden. */
+  private Mark markOf(ClientId client, Reference reference, Secret own) {
+    Seals seals = context.seals();
+    return Mark.of(
+        context.hasher().hash(Mark.stem(own)),
+        seals.hasKey() ? seals.digest(client, reference, context.hasher()) : own.word2());
+  }
+
+  @Override
+  public Mark markOf(long party, HashLock ticket) {
+    InstructionRow row = table.get(party);
+    return context.seals().hide(markOf(row.client(), row.reference(), row.ownSecret()), ticket);
+  }
+
+  @Override
+  public HashLock bind(long party, Mark taker) {
+    InstructionRow row = table.get(party);
+    row.setSecret(Mark.settling(row.ownSecret(), markOf(party, offerOf(row)), taker));
+    return context.hasher().hash(row.secret());
+  }
+
+  private void enter(InstructionRow row, Order.Settle order, MatchTerms terms, long age) {
+    long allegement = requireNonNull(order.byName()).allegement();
+    matching.enter(table.enrol(row), row.pair(), terms, row.isGuessing(), allegement != 0, age);
+    if (allegement != 0) {
+      matching.allegements().keepFor(row.number(), row.pair(), allegement, terms);
+    }
+  }
+
+  /** It settled these legs under this hash, in books that were lost. */
+  public void found(InstructionRow row, HashLock hash, List<Settlement> legs) {
+    rehash(row, hash);
+    legs.stream()
+        .filter(one -> one.isDebit() && one.leg().tree() == Tree.CASH)
+        .findFirst()
+        .ifPresent(price -> agreeOn(row, price.leg().amount().units()));
+    row.become(Pairing.FOUND);
+  }
+
+  /** For one that may be waiting in an order that follows its hash. */
+  public void rehash(InstructionRow row, HashLock hash) {
+    if (row.asksLate()) {
+      gate.answered(row);
+    }
+    table.rehash(row, hash);
+    timers.file(row);
+    gate.rehashed(row);
+  }
+
+  private void agreeOn(InstructionRow row, long cashUnits) {
+    if (row.paysOtherThan(cashUnits)) {
+      dues.restate(row, () -> row.pay(cashUnits, book));
+    }
+  }
+
+  /** A transfer pays whoever knows its secret, so the payer must not be able to work that out. */
+  private static boolean isGuessable(Order.Settle order) {
+    ByName byName = requireNonNull(order.byName());
+    return order.kind() == Kind.TRADE
+        && byName.commonId() != null
+        && byName.amendment() == 0
+        && byName.allegement() == 0;
+  }
+
+  /**
+   * For one that has no lock. Funds never end a guess, or its first note would point to a credit.
+   * Nor does a client's hold, or its counterparty could tell that from a shortage.
+   */
+  public void reviewGuess(InstructionRow row) {
+    if (context.nowMillis() >= row.guessEndMillis()) {
+      boolean isOver = row.guessEndMillis() == 0 || matching.isGuessingInVain(row.number());
+      row.guessUntil(isOver ? 0 : guesses.reviewMillis(row));
+      if (context.nowMillis() < row.guessEndMillis() && !pacer.isOverloaded()) {
+        matching.hintIfPressed(row.number());
+      }
+    }
+    if (context.nowMillis() >= row.guessEndMillis()) {
+      stopGuessing(row);
+    }
+  }
+
+  public void stopGuessing(InstructionRow row) {
+    row.become(Pairing.WAITING);
+    matching.endGuess(row.number());
+  }
+
+  /** For one that has no EXPECT or lock. */
+  public void list(InstructionRow row) {
+    dropAgreedTerms(row);
+    row.setSecret(row.ownSecret());
+    table.rehash(row, offerOf(row));
+    row.become(Pairing.LISTED);
+    matching.open(row.number(), row.hash(), requireNonNull(row.order().byName()).allegement());
+  }
+
+  public boolean isRevoked(InstructionRow row) {
+    return row.isByName() && !counterparties.get(row.pair()).isLive();
+  }
+
+  /** The same as things are now, for any thread to ask later. */
+  public Predicate<InstructionRow> frozenIsRevoked() {
+    BitSet live = new BitSet();
+    for (int number = 1; number <= counterparties.count(); number++) {
+      live.set(number, counterparties.get(number).isLive());
+    }
+    return row -> row.isByName() && !live.get(row.pair());
+  }
+
+  /** An amendment may name another party, but must not follow a name to its next holder. */
+  public @Nullable Refusal whyNotAmend(InstructionRow row, Order.Settle next) {
+    PartyName name = next.names().counterparty();
+    if (!row.isByName() || name == null) {
+      return null;
+    }
+    Counterparty own = counterparties.get(row.pair());
+    PartyName earlier = requireNonNull(row.order().names().counterparty());
+    if (Stream.concat(Stream.of(earlier), own.names().stream())
+        .noneMatch(known -> known.key().equals(name.key()))) {
+      return null;
+    } else if (!own.isLive()) {
+      return Refusal.COUNTERPARTY_REVOKED;
+    }
+    Counterparty holder = counterparties.find(name);
+    return holder == null || holder.number() == own.number() ? null : Refusal.NAME_PASSED_ON;
+  }
+
+  @Override
+  public void matched(long party, HashLock hash, Match.Agreed agreed) {
+    InstructionRow row = table.get(party);
+    boolean hasTheTerms = row.pairing() == Pairing.PAIRED;
+    row.become(Pairing.MATCHED);
+    if (!hasTheTerms) {
+      paired(party, hash, agreed);
+    }
+  }
+
+  /**
+   * For an issuer with no lock, whose taker's time is up. Only that taker's answer tells whether
+   * its deadline binds, so the issuer waits for it under its own.
+   */
+  public void awaitAnswer(InstructionRow row) {
+    dropAgreedTerms(row);
+    row.become(Pairing.UNANSWERED);
+  }
+
+  private void dropAgreedTerms(InstructionRow row) {
+    Order.Settle order = row.order();
+    timers.set(row, Timers.NEVER);
+    row.agreeOn(order.deadline(), order.date());
+    days.begin(row, order);
+  }
+
+  @Override
+  public void unpaired(long party, boolean mayHaveMatched) {
+    InstructionRow row = table.get(party);
+    if (mayHaveMatched) {
+      row.noteLateAnswer();
+    }
+    dropAgreedTerms(row);
+    row.become(Pairing.WAITING);
+    driver.advance(row);
+  }
+
+  @Override
+  public void paired(long party, HashLock hash, Match.Agreed agreed) {
+    InstructionRow row = table.get(party);
+    holdIfTooDear(row, agreed.cashUnits());
+    timers.set(row, Timers.NEVER);
+    table.rehash(row, hash);
+    row.agreeOn(agreed.deadline(), agreed.date());
+    days.matched(row, agreed);
+    agreeOn(row, agreed.cashUnits());
+    row.setBackoff(0, 0);
+    row.setAnswered(false);
+    if (!row.isMatched()) {
+      row.become(Pairing.PAIRED);
+    }
+    if (row.isDeferred()) {
+      pacer.leave(row, true);
+    }
+    driver.advance(row);
+  }
+
+  private void holdIfTooDear(InstructionRow row, long cashUnits) {
+    if (row.paysOtherThan(cashUnits)
+        && oversight.stopsAt(
+            cashUnits, new Command.Instruct(row.client(), row.reference(), row.order(), null))) {
+      row.setHold(
+          row.hold().awaitingApproval(requireNonNullElse(row.hold().placedBy(), Subtree.WHOLE)));
+    }
+  }
+
+  @Override
+  public void counterpartyCancels(long party) {
+    table.get(party).noteCounterpartysCancel();
+  }
+
+  @Override
+  public void cancelled(long party) {
+    InstructionRow row = table.get(party);
+    row.become(Course.CANCELLING);
+    driver.advance(row);
+  }
+
+  @Override
+  public boolean hasUsed(HashLock hash) {
+    return hasPlayed(hash, false) || hasPlayed(hash, true);
+  }
+
+  /** Rule 10: whether an instruction, open or finished, has this hash in this part. */
+  public boolean hasPlayed(HashLock hash, boolean holdsSecret) {
+    return table.firstPlayer(hash, holdsSecret, _ -> true) != null
+        || archive.hasPlayed(hash, holdsSecret);
+  }
+
+  @Override
+  public void endGuess(long party) {
+    InstructionRow row = table.find(party);
+    if (row != null && row.isGuessing()) {
+      row.guessUntil(0);
+      driver.advance(row);
+    }
+  }
+
+  @Override
+  public void holdAllWith(Counterparty counterparty) {
+    revocations.holdAllWith(counterparty.number());
+  }
+
+  public List<Section> sections() {
+    return matching.sections();
+  }
+
+  /** Gives a listing to each open instruction that lacks its own. It visits them all. */
+  public void enterAll() {
+    for (InstructionRow row :
+        InstructionTable.oldestFirst(
+            table.rows(),
+            one -> one.hasListing() && !one.isFinished() && !matching.knows(one.number()))) {
+      enter(row, row.order(), MatchTerms.of(row.order()), Matching.NEW);
+    }
+  }
+}

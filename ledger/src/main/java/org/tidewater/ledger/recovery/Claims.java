@@ -1,0 +1,181 @@
+package org.tidewater.ledger.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.archive.Archive;
+import org.tidewater.ledger.command.Abridgement;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.instruction.Driver;
+import org.tidewater.ledger.instruction.InstructionRow;
+import org.tidewater.ledger.instruction.InstructionTable;
+import org.tidewater.ledger.intake.OldClaims;
+import org.tidewater.ledger.intake.References;
+import org.tidewater.ledger.intake.Vetting;
+import org.tidewater.ledger.lifecycle.Arrivals;
+import org.tidewater.ledger.lifecycle.Departures;
+import org.tidewater.protocol.value.Secret;
+
+/**
+ * Answers a request from before a loss. Its first answer depended on funds, rules and cards that
+ * were lost with it, so it is never judged again: it takes the legs that it settled, or nothing.
+ */
+public record Claims(
+    Context context,
+    Archive archive,
+    InstructionTable table,
+    Arrivals arrivals,
+    Departures departures,
+    Driver driver,
+    References references,
+    Vetting vetting,
+    LostWork lostWork,
+    Traces traces)
+    implements OldClaims {
+
+  @Override
+  public Result claim(Command.Instruct sent) {
+    Command.Instruct request = marked(sent);
+    Order order = request.order();
+    InstructionRow open = table.find(request.client(), request.reference());
+    Instruction known = references.lookUp(request.client(), request.reference(), Abridgement.NONE);
+    boolean isSame = known != null && known.order().isRepeatedBy(order);
+    if (isSame && open != null && open.predatesLoss() && !open.hasRecord()) {
+      return claimOpen(open, request);
+    }
+    boolean isLater = known != null && order.amendment() > known.order().amendment();
+    boolean mayHaveSettled =
+        known == null
+            || (open == null
+                ? known.status() == Status.LOST && (isSame || isLater)
+                : open.predatesLoss() && !open.hasRecord() && isLater);
+    if (mayHaveSettled && order instanceof Order.Settle settle) {
+      Result result = claimNew(request, settle, open);
+      boolean staysLost =
+          isSame
+              && result instanceof Result.Refused no
+              && !no.reason().putsOff()
+              && no.reason() != Refusal.HALF_FOUND;
+      return known != null && staysLost ? new Result.Accepted(known, false) : result;
+    } else if (known == null || isLater) {
+      return refuse(Refusal.NOTHING_TO_CLAIM);
+    }
+    return isSame || order.amendment() < known.order().amendment()
+        ? new Result.Accepted(known, false)
+        : new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
+  }
+
+  private Result claimOpen(InstructionRow row, Command.Instruct request) {
+    Traces.Trace trace = traces.seek(OldRequest.of(row));
+    if (context.isFrozen()) {
+      return refuse(Refusal.FROZEN);
+    } else if (trace instanceof Traces.Legs found && found.isWhole()) {
+      return book(row, found, request);
+    }
+    driver.advance(row);
+    return table.find(request.client(), request.reference()) == null
+        ? stateOf(request, false)
+        : refuse(whyNot(trace));
+  }
+
+  /** {@code replaced} is the version that the books have open, if this is a later one. */
+  private Result claimNew(
+      Command.Instruct request, Order.Settle order, @Nullable InstructionRow replaced) {
+    Optional<Result.Refused> unfit = vetting.checkClaim(request, order);
+    if (unfit.isPresent()) {
+      return unfit.get();
+    } else if (context.isFrozen()) {
+      return refuse(Refusal.FROZEN);
+    }
+    OldRequest old = OldRequest.of(request, order, context.hasher());
+    Traces.Trace trace = traces.findHere(old);
+    if (!traces.isAll(trace, old)) {
+      if (!traces.searches().makeRoom()) {
+        return refuse(Refusal.OVERLOADED);
+      }
+      trace = traces.seek(old);
+    }
+    if (trace instanceof Traces.Legs found && found.isWhole()) {
+      archive.seed(request.entropy());
+      if (replaced != null) {
+        // As when it was amended, that version ends with no outcome.
+        traces.forgetSeeks(OldRequest.of(replaced));
+        departures.retire(replaced, false);
+        driver.advance(replaced);
+      }
+      Command.Instruct taken = request.with(vetting.asTaken(order));
+      return book(arrivals.startClaimed(taken, found.hash()), found, request);
+    } else if (trace == null || trace instanceof Traces.Taken) {
+      traces.forgetSeeks(old);
+    }
+    return refuse(whyNot(trace));
+  }
+
+  private Result book(InstructionRow row, Traces.Legs found, Command.Instruct request) {
+    lostWork.book(row, found);
+    driver.advance(row);
+    return stateOf(request, true);
+  }
+
+  private Result stateOf(Command.Instruct request, boolean isNew) {
+    context.runErrands();
+    return new Result.Accepted(
+        requireNonNull(references.lookUp(request.client(), request.reference(), Abridgement.NONE)),
+        isNew);
+  }
+
+  private static Refusal whyNot(Traces.@Nullable Trace trace) {
+    return switch (trace) {
+      case null -> Refusal.NOTHING_TO_CLAIM;
+      case Traces.Legs _ -> Refusal.HALF_FOUND;
+      case Traces.OtherVersion _ -> Refusal.SETTLED_OTHERWISE;
+      case Traces.Taken _ -> Refusal.ALREADY_CLAIMED;
+      case Traces.Sought _ -> Refusal.STILL_SOUGHT;
+    };
+  }
+
+  @Override
+  public Optional<Result.Refused> checkNew(Command.Instruct request) {
+    if (!traces.suspense().wasEverUsed()
+        || !(request.order() instanceof Order.Settle order)
+        || order.amendment() > 0
+        || vetting.checkClaim(request, order).isPresent()) {
+      return Optional.empty();
+    }
+    return switch (traces.findHere(OldRequest.of(request, order, context.hasher()))) {
+      case Traces.Legs found when traces.isRecent(found.hash()) ->
+          Optional.of(refuse(Refusal.UNCLAIMED_SETTLEMENT));
+      case Traces.OtherVersion _ -> Optional.of(refuse(Refusal.SETTLED_OTHERWISE));
+      case null, default -> Optional.empty();
+    };
+  }
+
+  /**
+   * Puts its reference's mark in the secret of an issuer by ticket. A copy with another deadline
+   * has another hash, and is known only by that.
+   */
+  @Override
+  public Command.Instruct marked(Command.Instruct request) {
+    Secret own = request.secret();
+    if (own == null
+        || !(request.order() instanceof Order.Settle order)
+        || !order.holdsSecret()
+        || order.byName() != null) {
+      return request;
+    }
+    return request.withSecret(
+        context.seals().marked(own, request.client(), request.reference(), context.hasher()));
+  }
+
+  private static Result.Refused refuse(Refusal reason) {
+    return new Result.Refused(reason, Field.NONE);
+  }
+}

@@ -1,0 +1,110 @@
+package org.tidewater.ledger.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.instruction.InstructionRow;
+import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Hasher;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Secret;
+
+/**
+ * What is known of an instruction from before a loss, whether the books have it open or its desk
+ * claims it.
+ *
+ * @param own the secret of one by name
+ * @param hash the only one that it can have settled under, or null if it may have matched since
+ * @param lacking its legs that these books have not booked
+ * @param lastCutoff of the last attempt that these books know it to have locked for
+ */
+record OldRequest(
+    ClientId client,
+    Reference reference,
+    Order.Settle order,
+    @Nullable Secret own,
+    @Nullable HashLock hash,
+    Map<Direction, Leg> lacking,
+    @Nullable Cutoff lastCutoff) {
+
+  static OldRequest of(InstructionRow row) {
+    Map<Direction, Leg> lacking = new EnumMap<>(Direction.class);
+    for (Direction direction : Direction.values()) {
+      if (row.has(direction) && !row.isBooked(direction)) {
+        lacking.put(direction, row.terms(direction).leg());
+      }
+    }
+    return new OldRequest(
+        row.client(),
+        row.reference(),
+        row.order(),
+        row.isByName() ? row.ownSecret() : null,
+        row.isByName() && !row.isMatched() ? null : row.hash(),
+        lacking,
+        row.isDecoy() ? null : row.lastCutoff());
+  }
+
+  static OldRequest of(Command.Instruct request, Order.Settle order, Hasher hasher) {
+    Map<Direction, Leg> lacking = new EnumMap<>(Direction.class);
+    Optional.ofNullable(order.gives()).ifPresent(leg -> lacking.put(Direction.OUT, leg.leg()));
+    Optional.ofNullable(order.gets()).ifPresent(leg -> lacking.put(Direction.IN, leg.leg()));
+    Secret own = request.secret();
+    HashLock hash = null;
+    if (order.byName() == null) {
+      hash =
+          order.holdsSecret()
+              ? hasher.hash(requireNonNull(own))
+              : requireNonNull(order.ticket()).hash();
+    }
+    return new OldRequest(
+        request.client(),
+        request.reference(),
+        order,
+        hash == null ? requireNonNull(own) : null,
+        hash,
+        lacking,
+        null);
+  }
+
+  /** Whether no other instruction can have had its {@link #hash}. A ticket may change hands. */
+  boolean ownsItsHash() {
+    return order.byName() != null
+        || order.holdsSecret()
+        || (order.kind() == Kind.TRADE && lacking.size() == 1);
+  }
+
+  /** A buyer by name paid the seller's amount, within a tolerance that may have changed since. */
+  boolean mayPayAnotherAmount(Direction direction) {
+    return hash == null && order.mayBid() && direction == Direction.OUT;
+  }
+
+  boolean lacks(Settlement settled) {
+    Leg leg = lacking.get(settled.direction());
+    return leg != null
+        && settled.kind() == order.kind()
+        && (mayPayAnotherAmount(settled.direction())
+            ? leg.asset().equals(settled.leg().asset())
+            : leg.equals(settled.leg()));
+  }
+
+  boolean books(AccountPath account) {
+    return Stream.of(order.securities(), order.cash())
+        .filter(Objects::nonNull)
+        .flatMap(leg -> leg.allocations().stream())
+        .anyMatch(share -> share.account().equals(account));
+  }
+}

@@ -1,0 +1,191 @@
+package org.tidewater.ledger.recovery;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.archive.Archive;
+import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.instruction.InstructionRow;
+import org.tidewater.ledger.instruction.InstructionTable;
+import org.tidewater.ledger.naming.Naming;
+import org.tidewater.ledger.rebuild.Searches;
+import org.tidewater.ledger.seal.Mark;
+import org.tidewater.ledger.suspense.Suspense;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.Message.Seek.Knows;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
+
+/** Finds what an instruction had settled in books that were lost, in suspense here or above. */
+public record Traces(
+    Context context,
+    Archive archive,
+    InstructionTable table,
+    Naming naming,
+    Suspense suspense,
+    Searches searches) {
+
+  /** What there is of an instruction under a hash. */
+  sealed interface Trace {
+    HashLock hash();
+  }
+
+  /**
+   * Legs that fit it.
+   *
+   * @param isWhole false if one is missing, which may be in a parent's suspense
+   * @param isItsOwn false if another instruction may have had its ticket or its guess
+   */
+  record Legs(HashLock hash, List<Settlement> legs, boolean isWhole, boolean isItsOwn)
+      implements Trace {}
+
+  /** Its reference has settled with other terms. */
+  record OtherVersion(HashLock hash) implements Trace {}
+
+  /** Its ticket or its guess has settled, and another instruction has those legs. */
+  record Taken(HashLock hash) implements Trace {}
+
+  /** A neighbour has been asked about this hash, and has yet to answer. */
+  record Sought(HashLock hash) implements Trace {}
+
+  /** Looks here, and asks the parents if they may have more. Null if it did not settle. */
+  @Nullable Trace seek(OldRequest old) {
+    Trace here = findHere(old);
+    if (isAll(here, old)) {
+      return here;
+    }
+    Legs own = here instanceof Legs found && found.isItsOwn() ? found : null;
+    List<Message.Seek> unanswered =
+        seeksOf(old, own).stream().filter(seek -> !searches.seek(seek)).toList();
+    return unanswered.isEmpty() ? here : new Sought(unanswered.getFirst().hash());
+  }
+
+  /** Whether no parent's answer could add to what is here. */
+  boolean isAll(@Nullable Trace here, OldRequest old) {
+    return !searches.areNeeded()
+        || switch (here) {
+          case null -> false;
+          case Legs found -> found.isWhole() && (found.isItsOwn() || old.hash() != null);
+          case OtherVersion _ -> true;
+          case Taken _, Sought _ -> old.hash() != null;
+        };
+  }
+
+  /** It needs their answers no more. */
+  void forgetSeeks(OldRequest old) {
+    seeksOf(old, null).forEach(searches::forget);
+  }
+
+  @Nullable Trace findHere(OldRequest old) {
+    if (old.hash() != null) {
+      Trace found = under(old.hash(), old, old.ownsItsHash());
+      return found == null && old.order().holdsSecret() && old.own() == null
+          ? otherVersion(old, old.hash())
+          : found;
+    }
+    HashLock offer = offerOf(old);
+    return Stream.of(
+            suspense.marks().withVersionOf(Mark.of(offer, 0)).map(hash -> under(hash, old, true)),
+            Stream.of(otherVersion(old, offer)),
+            naming.guessOf(old.order()).map(hash -> under(hash, old, false)))
+        .<Trace>flatMap(traces -> traces.filter(Objects::nonNull))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private @Nullable Trace under(HashLock hash, OldRequest old, boolean ownsHash) {
+    if (!ownsHash && isTaken(hash, old.order().holdsSecret())) {
+      return new Taken(hash);
+    }
+    List<Settlement> legs =
+        suspense.legsUnder(hash).stream().filter(old::lacks).distinct().toList();
+    if (legs.isEmpty()) {
+      return null;
+    }
+    // A root takes each cut-off once, so that attempt was nobody else's.
+    boolean isItsOwn =
+        ownsHash
+            || legs.getFirst().attempt().cutoff().equals(old.lastCutoff())
+            || legs.stream()
+                .map(suspense::allocatedTo)
+                .filter(Objects::nonNull)
+                .anyMatch(old::books);
+    long sides = legs.stream().map(Settlement::direction).distinct().count();
+    return new Legs(hash, legs, sides == old.lacking().size(), isItsOwn);
+  }
+
+  private boolean isTaken(HashLock hash, boolean holdsSecret) {
+    return archive.hasSettled(hash, holdsSecret)
+        || table.firstPlayer(hash, holdsSecret, InstructionRow::hasBookedALeg) != null;
+  }
+
+  /** {@code own} is the hash under which its present terms would have left their mark. */
+  private @Nullable Trace otherVersion(OldRequest old, HashLock own) {
+    if (!context.seals().hasKey()) {
+      return null;
+    }
+    long reference = context.seals().digest(old.client(), old.reference(), context.hasher());
+    return suspense
+        .marks()
+        .withReferenceOf(new Mark(0, reference))
+        .filter(hash -> !hash.equals(own) && isRecent(hash))
+        .findFirst()
+        .map(OtherVersion::new)
+        .orElse(null);
+  }
+
+  /** What an operator has allocated keeps its reference for as long as an outcome would. */
+  boolean isRecent(HashLock hash) {
+    long sinceMillis = context.nowMillis() - context.limits().keepMillis();
+    return suspense.legsUnder(hash).stream()
+        .anyMatch(leg -> isInSuspense(leg) || leg.attempt().cutoff().epochMillis() > sinceMillis);
+  }
+
+  boolean isInSuspense(Settlement leg) {
+    return suspense.find(leg.attempt().hash(), leg.direction(), leg.leg()) != null;
+  }
+
+  HashLock offerOf(OldRequest old) {
+    return context.hasher().hash(Mark.stem(requireNonNull(old.own())));
+  }
+
+  /** One by name that has no match may have settled by its guess, or through its offer. */
+  private List<Message.Seek> seeksOf(OldRequest old, @Nullable Legs half) {
+    if (old.hash() != null) {
+      return seeks(old, old.hash(), _ -> Knows.HASH_AND_AMOUNT).toList();
+    }
+    List<HashLock> guesses = naming.guessOf(old.order()).toList();
+    if (half != null) {
+      Function<Direction, Knows> knows =
+          direction ->
+              old.mayPayAnotherAmount(direction) && !guesses.contains(half.hash())
+                  ? Knows.HASH
+                  : Knows.HASH_AND_AMOUNT;
+      return seeks(old, half.hash(), knows).toList();
+    }
+    return Stream.concat(
+            guesses.stream()
+                .filter(guess -> !isTaken(guess, old.order().holdsSecret()))
+                .flatMap(guess -> seeks(old, guess, _ -> Knows.HASH_AND_AMOUNT)),
+            seeks(old, offerOf(old), _ -> Knows.OFFER))
+        .toList();
+  }
+
+  private static Stream<Message.Seek> seeks(
+      OldRequest old, HashLock hash, Function<Direction, Knows> knows) {
+    return old.lacking().entrySet().stream()
+        .map(leg ->
+            new Message.Seek(
+                hash,
+                leg.getKey(),
+                leg.getValue(),
+                old.order().scope(),
+                /* isPatient= */ true,
+                knows.apply(leg.getKey())));
+  }
+}
