@@ -89,9 +89,14 @@ public record Amendments(
     Order.Settle before = old.order();
     int original = before.amendment() == 0 ? PastRefusals.contentOf(before) : old.original();
     HoldState hold = order.held() ? old.hold().heldBy(sender) : old.hold();
+    Revision seen = requireNonNull(order.byName()).priorityRevision();
+    boolean setsPriority = seen.equals(Revision.ANY) || seen.equals(old.priorityRevision());
     Inheritance inheritance =
         new Inheritance(
-            old.firstInstructedMillis(), old.priorityRevision().next(), days.handOver(old));
+            old.firstInstructedMillis(),
+            setsPriority ? order.priority() : old.priority(),
+            old.priorityRevision().next(),
+            days.handOver(old));
 
     refusals.noteAmendment(request, before);
     long age = old.hasListing() ? naming.bequeath(old, request) : Matching.NEW;
@@ -106,9 +111,10 @@ public record Amendments(
   }
 
   private record Inheritance(
-      long instructedMillis, Revision priorityRevision, EarlierVersions earlier) {
+      long instructedMillis, int priority, Revision priorityRevision, EarlierVersions earlier) {
     void giveTo(InstructionRow row) {
       row.noteInstructed(instructedMillis);
+      row.setPriority(priority);
       row.setPriorityRevision(priorityRevision);
       row.follow(earlier);
     }
