@@ -7,9 +7,11 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noFields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noMembers;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.tngtech.archunit.core.domain.AccessTarget;
+import com.tngtech.archunit.core.domain.Dependency;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -19,11 +21,19 @@ import com.tngtech.archunit.core.domain.JavaMember;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.StateMachine;
 import org.tidewater.ledger.access.Credentials;
+import org.tidewater.ledger.agreement.AgreementRow;
+import org.tidewater.ledger.attempt.AttemptRow;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.context.Closures;
 import org.tidewater.ledger.link.Link;
@@ -39,6 +49,24 @@ class ArchitectureTest {
   private static final String PROTOCOL = "org.tidewater.protocol..";
   private static final String LEDGER = "org.tidewater.ledger..";
   private static final String REPLICA = "org.tidewater.replica..";
+
+  /** Those of the ledger that serve its own instructions. */
+  private static final List<String> TRADE_PACKAGES =
+      List.of(
+          "agreement",
+          "attempt",
+          "instruction",
+          "funding",
+          "admission",
+          "calendar",
+          "instrument",
+          "naming",
+          "listing",
+          "lifecycle",
+          "intake",
+          "recovery",
+          "trade");
+
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -226,5 +254,85 @@ class ArchitectureTest {
   @Test
   void packagesHaveNoCycles() {
     slices().matching("org.tidewater.(**)").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @Test
+  void eachPackageOfATradeUsesOnlyThoseBeforeIt() {
+    for (int place = 1; place < TRADE_PACKAGES.size(); place++) {
+      noClasses()
+          .that()
+          .resideInAnyPackage(inLedger(TRADE_PACKAGES.subList(0, place)))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(inLedger(List.of(TRADE_PACKAGES.get(place))))
+          .check(PRODUCT);
+    }
+    noClasses()
+        .that()
+        .resideInAPackage("org.tidewater.ledger.*..")
+        .and()
+        .resideOutsideOfPackages(inLedger(TRADE_PACKAGES))
+        .and()
+        .resideOutsideOfPackages(inLedger(List.of("migration")))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(inLedger(TRADE_PACKAGES))
+        .check(PRODUCT);
+  }
+
+  private static String[] inLedger(List<String> packages) {
+    return packages.stream().map(name -> "org.tidewater.ledger." + name).toArray(String[]::new);
+  }
+
+  @Test
+  void onlyAnAttemptMovesALegAndOnlyNamingPairsASide() {
+    onlyMayCall("attempt", "become", AttemptRow.Giving.class);
+    onlyMayCall("attempt", "become", AttemptRow.Getting.class);
+    onlyMayCall("naming", "become", AgreementRow.Pairing.class);
+  }
+
+  /** A record's own methods, and a restore, may too. */
+  private static void onlyMayCall(String owner, String method, Class<?> argument) {
+    assertThat(
+            PRODUCT.stream()
+                .filter(type -> !type.getSimpleName().matches("\\w+Row|InstructionCodec"))
+                .flatMap(type -> type.getMethodCallsFromSelf().stream())
+                .filter(call -> call.getName().equals(method))
+                .filter(call ->
+                    call.getTarget().getRawParameterTypes().stream()
+                        .anyMatch(type -> type.isEquivalentTo(argument)))
+                .map(call -> call.getOriginOwner().getPackageName()))
+        .containsOnly(inLedger(List.of(owner)));
+  }
+
+  @Test
+  void atMostFiveClassesOfATradeDependOnOneAnother() {
+    Set<String> packages = Set.of(inLedger(TRADE_PACKAGES));
+    Map<String, Set<String>> uses = new HashMap<>();
+    PRODUCT.stream()
+        .filter(type -> packages.contains(type.getPackageName()))
+        .flatMap(type -> type.getDirectDependenciesFromSelf().stream())
+        .forEach((Dependency use) ->
+            uses.computeIfAbsent(fileOf(use.getOriginClass()), _ -> new HashSet<>())
+                .add(fileOf(use.getTargetClass())));
+    assertThat(uses.keySet())
+        .isNotEmpty()
+        .allSatisfy(one ->
+            assertThat(
+                    reachedFrom(one, uses).stream()
+                        .filter(other -> reachedFrom(other, uses).contains(one)))
+                .hasSizeLessThanOrEqualTo(5));
+  }
+
+  private static String fileOf(JavaClass type) {
+    return type.getName().replaceFirst("\\$.*", "");
+  }
+
+  private static Set<String> reachedFrom(String start, Map<String, Set<String>> uses) {
+    Set<String> reached = new HashSet<>();
+    for (Deque<String> next = new ArrayDeque<>(List.of(start)); !next.isEmpty(); ) {
+      uses.getOrDefault(next.remove(), Set.of()).stream().filter(reached::add).forEach(next::add);
+    }
+    return reached;
   }
 }

@@ -41,7 +41,6 @@ public final class Attempts<P extends Party> {
    */
   public boolean begin(P row) {
     row.setDecoy(row.isShadowed());
-
     sponsor.begins(row);
     if (!row.has(IN)) {
       // A retry may get the same T, and a root takes each T once.
@@ -81,7 +80,6 @@ public final class Attempts<P extends Party> {
   }
 
   public void hear(P row, Message.Down message) {
-
     switch (message) {
       case Message.Ready ready -> onReady(row, ready.attempt().cutoff());
       case Message.Locked locked -> onLocked(row, locked);
@@ -192,12 +190,16 @@ public final class Attempts<P extends Party> {
       sponsor.refunded(row);
       withdraw(row);
       // Rule 8: only now that its own lock is back may the party let the other leg go.
-      Cutoff receiving = row.lockOf(IN);
-      if (receiving != null) {
-        send(row, new Message.Decline(row.tree(IN), new Attempt(hash(row), receiving)));
-      }
+      declineIncoming(row);
     }
     backOff(row);
+  }
+
+  private void declineIncoming(P row) {
+    Cutoff receiving = row.lockOf(IN);
+    if (receiving != null) {
+      send(row, new Message.Decline(row.tree(IN), new Attempt(hash(row), receiving)));
+    }
   }
 
   /** A rebuild has dropped them, and sends nothing more about them. */

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.ledger.config.Rules;
 
 class RunningRulesTest {
-  private static final String PACER = "org/tidewater/ledger/trade/Pacer.class";
+  private static final String PACER = "org/tidewater/ledger/admission/Pacer.class";
 
   @TempDir private Path folder;
 
