@@ -38,7 +38,7 @@ public final class Revocations {
   }
 
   private record Stored(List<Revocation> open) {
-    public int holdsOwedBy(InstructionRow row) {
+    int holdsOwedBy(InstructionRow row) {
       return open.isEmpty() ? 0 : (int) open.stream().filter(one -> one.isOwedBy(row)).count();
     }
   }
