@@ -1,5 +1,6 @@
 package org.tidewater.ledger.instruction;
 
+import org.tidewater.ledger.command.AsLost;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.agreement.AgreementRow.Pairing;
 import org.tidewater.ledger.archive.Ending;
@@ -36,7 +37,7 @@ public final class Summaries {
         row.instructedDeadlineMillis(),
         status,
         row.isCancelRequested(),
-        status == Status.LOST && row.hold().outlastsAnApproval(),
+        status == Status.LOST ? new AsLost(row.hold().outlastsAnApproval(), row.priority(), false) : null,
         timeline(row, expiryMillis),
         match(row),
         row.takersDate());

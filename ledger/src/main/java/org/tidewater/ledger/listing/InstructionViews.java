@@ -194,7 +194,7 @@ public final class InstructionViews {
         standing,
         Summaries.match(row),
         row.takersDate(),
-        false);
+        null);
   }
 
   /** With its whole order, and the allegement that it nearly matches. */

@@ -12,7 +12,9 @@ import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.calendar.Days;
 import org.tidewater.ledger.command.Allocation;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Testimony;
@@ -190,6 +192,11 @@ public final class LostWork implements OldWork {
 
   private Stream<InstructionRow> rows() {
     return open.stream().map(table::get);
+  }
+
+  /** Whether some version of this reference has settled in books that were lost. */
+  public boolean hasSettled(ClientId client, Reference reference) {
+    return traces.settledUnder(client, reference).findAny().isPresent();
   }
 
   public OldInstructions count() {

@@ -8,18 +8,22 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.InstructionTable;
 import org.tidewater.ledger.naming.Naming;
 import org.tidewater.ledger.rebuild.Searches;
+import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.ledger.seal.Mark;
 import org.tidewater.ledger.suspense.Suspense;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.Message.Seek.Knows;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Kind;
 
 /** Finds what an instruction had settled in books that were lost, in suspense here or above. */
 public record Traces(
@@ -47,8 +51,12 @@ public record Traces(
   /** Its reference has settled with other terms. */
   record OtherVersion(HashLock hash) implements Trace {}
 
-  /** Its ticket or its guess has settled, and another instruction has those legs. */
-  record Taken(HashLock hash) implements Trace {}
+  /**
+   * Its ticket or its guess has settled, for another instruction.
+   *
+   * @param isClaimed false if that one has yet to take its legs
+   */
+  record Taken(HashLock hash, boolean isClaimed) implements Trace {}
 
   /** A neighbour has been asked about this hash, and has yet to answer. */
   record Sought(HashLock hash) implements Trace {}
@@ -92,7 +100,8 @@ public record Traces(
     return Stream.of(
             suspense.marks().withVersionOf(Mark.of(offer, 0)).map(hash -> under(hash, old, true)),
             Stream.of(otherVersion(old, offer)),
-            naming.guessOf(old.order()).map(hash -> under(hash, old, false)))
+            naming.guessOf(old.order()).map(hash -> under(hash, old, false)),
+            suspense.marks().paidBy(old.code()).map(hash -> byCode(hash, old)))
         .<Trace>flatMap(traces -> traces.filter(Objects::nonNull))
         .findFirst()
         .orElse(null);
@@ -100,7 +109,7 @@ public record Traces(
 
   private @Nullable Trace under(HashLock hash, OldRequest old, boolean ownsHash) {
     if (!ownsHash && isTaken(hash, old.order().holdsSecret())) {
-      return new Taken(hash);
+      return new Taken(hash, true);
     }
     List<Settlement> legs =
         suspense.legsUnder(hash).stream().filter(old::lacks).distinct().toList();
@@ -115,8 +124,34 @@ public record Traces(
                 .map(suspense::allocatedTo)
                 .filter(Objects::nonNull)
                 .anyMatch(old::books);
+    if (!isItsOwn
+        && legs.stream()
+            .map(suspense::payerOf)
+            .anyMatch(payer -> payer != HolderCode.OWN && payer != old.code())) {
+      return new Taken(hash, false);
+    }
     long sides = legs.stream().map(Settlement::direction).distinct().count();
     return new Legs(hash, legs, sides == old.lacking().size(), isItsOwn);
+  }
+
+  /**
+   * Its reference has settled just these legs, under a hash that it cannot work out: a guess with
+   * another deadline, or a match whose seller left out its mark. A code is short and covers no
+   * account, so the legs are its own only once an operator has allocated them to it.
+   */
+  private @Nullable Trace byCode(HashLock hash, OldRequest old) {
+    if (under(hash, old, false) instanceof Legs found && found.isWhole() && isRecent(hash)) {
+      return found.isItsOwn() ? found : new OtherVersion(hash);
+    }
+    return null;
+  }
+
+  /** Whether it may be an unclaimed trade, sent again with another reference or deadline. */
+  boolean looksUnclaimed(OldRequest old) {
+    return old.hash() == null
+        && old.order().kind() == Kind.TRADE
+        && old.lacking().entrySet().stream()
+            .anyMatch(leg -> suspense.hasUnclaimedTrade(leg.getKey(), leg.getValue()));
   }
 
   private boolean isTaken(HashLock hash, boolean holdsSecret) {
@@ -126,17 +161,19 @@ public record Traces(
 
   /** {@code own} is the hash under which its present terms would have left their mark. */
   private @Nullable Trace otherVersion(OldRequest old, HashLock own) {
-    if (!context.seals().hasKey()) {
-      return null;
-    }
-    long reference = context.seals().digest(old.client(), old.reference(), context.hasher());
-    return suspense
-        .marks()
-        .withReferenceOf(new Mark(0, reference))
-        .filter(hash -> !hash.equals(own) && isRecent(hash))
+    return settledUnder(old.client(), old.reference())
+        .filter(hash -> !hash.equals(own))
         .findFirst()
         .map(OtherVersion::new)
         .orElse(null);
+  }
+
+  Stream<HashLock> settledUnder(ClientId client, Reference reference) {
+    if (!context.seals().hasKey()) {
+      return Stream.empty();
+    }
+    long digest = context.seals().digest(client, reference, context.hasher());
+    return suspense.marks().withReferenceOf(new Mark(0, digest)).filter(this::isRecent);
   }
 
   /** What an operator has allocated keeps its reference for as long as an outcome would. */

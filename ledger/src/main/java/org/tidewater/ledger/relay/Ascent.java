@@ -4,9 +4,11 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.ResolvedLeg;
+import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.RecentPeak;
 import org.tidewater.protocol.message.Message;
@@ -25,6 +27,7 @@ final class Ascent {
   private final Holders holders;
   private final Allowances allowances;
   private final BiConsumer<MessageView, OpenRecord> venue;
+  private final OwedRefusals owed;
   final TidyingPace withdrawing = new TidyingPace();
   private final RecentPeak claimLateness = new RecentPeak();
 
@@ -36,6 +39,7 @@ final class Ascent {
       Records records,
       Holders holders,
       Allowances allowances,
+      OwedRefusals owed,
       BiConsumer<MessageView, OpenRecord> venue) {
     this.context = context;
     this.tree = tree;
@@ -44,6 +48,7 @@ final class Ascent {
     this.records = records;
     this.holders = holders;
     this.allowances = allowances;
+    this.owed = owed;
     this.venue = venue;
   }
 
@@ -113,7 +118,7 @@ final class Ascent {
   private void refuse(Holder holder, @Nullable OpenRecord first, Message.Down refusal) {
     if (first != null && first.isHeldBy(holder)) {
       context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
-    } else {
+    } else if (!(holder instanceof Child child && owed.holdsBack(child.link, refusal))) {
       holders.tell(holder, refusal);
     }
   }
@@ -149,11 +154,14 @@ final class Ascent {
     return true;
   }
 
-  /** An institution gives none, since two splits must give the same bytes outside. */
+  /** An institution gives none with an EXPECT, whose retries would show if the holder changed. */
   Via viaOf(OpenRecord record) {
     long cutoffMillis = record.isPayment() ? record.cutoffMillis() : 0;
-    return context.config().role().isHub()
-        ? context.seals().via(holders.codeOf(record), record.hash(), cutoffMillis)
+    Role role = context.config().role();
+    return record.isPayment() || role.isHub()
+        ? context
+            .seals()
+            .via(HolderCode.forParent(holders.codeOf(record), role), record.hash(), cutoffMillis)
         : Via.NONE;
   }
 
