@@ -408,8 +408,7 @@ public final class Ledger implements StateMachine {
   }
 
   private Instruction explain(ClientId client, Instruction whole, Subtree viewer) {
-    if (whole.asLost() != null
-        && parts.lostWork.hasSettled(client, whole.reference())) {
+    if (whole.asLost() != null && parts.lostWork.hasSettled(client, whole.reference())) {
       return whole.settledOtherwise();
     }
     return shortfalls().explain(parts.reception.withNearMiss(client, whole, viewer));

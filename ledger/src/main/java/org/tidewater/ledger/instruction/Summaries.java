@@ -1,9 +1,9 @@
 package org.tidewater.ledger.instruction;
 
-import org.tidewater.ledger.command.AsLost;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.agreement.AgreementRow.Pairing;
 import org.tidewater.ledger.archive.Ending;
+import org.tidewater.ledger.command.AsLost;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Status;
@@ -37,7 +37,9 @@ public final class Summaries {
         row.instructedDeadlineMillis(),
         status,
         row.isCancelRequested(),
-        status == Status.LOST ? new AsLost(row.hold().outlastsAnApproval(), row.priority(), false) : null,
+        status == Status.LOST
+            ? new AsLost(row.hold().outlastsAnApproval(), row.priority(), false)
+            : null,
         timeline(row, expiryMillis),
         match(row),
         row.takersDate());

@@ -153,8 +153,7 @@ public record Claims(
     OldRequest old = OldRequest.of(request, order, context.hasher());
     Refusal why =
         switch (traces.findHere(old)) {
-          case Traces.Legs found when traces.isRecent(found.hash()) ->
-              Refusal.UNCLAIMED_SETTLEMENT;
+          case Traces.Legs found when traces.isRecent(found.hash()) -> Refusal.UNCLAIMED_SETTLEMENT;
           case Traces.Taken taken when !taken.isClaimed() && traces.isRecent(taken.hash()) ->
               Refusal.UNCLAIMED_SETTLEMENT;
           case Traces.OtherVersion _ -> Refusal.SETTLED_OTHERWISE;

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.recovery;
 
-import org.tidewater.ledger.instruction.InstructionRow;
 import static java.util.Objects.requireNonNull;
 
 import java.util.EnumMap;
@@ -15,6 +14,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
