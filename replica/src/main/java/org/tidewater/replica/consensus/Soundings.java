@@ -2,6 +2,7 @@ package org.tidewater.replica.consensus;
 
 import java.util.Arrays;
 import org.tidewater.replica.log.Vote;
+import org.tidewater.replica.store.DiskHealth;
 import org.tidewater.replica.wire.PeerMessage.Sounding;
 
 /**
@@ -69,6 +70,7 @@ final class Soundings {
   private boolean isInDoubt(long nowMillis) {
     return context.others().allMatch(peer -> lateSinceMillis[peer] != NEVER)
         && context.others().anyMatch(this::isLate)
+        && context.store().health().isQuick()
         && !context.stalls().isFlooded(nowMillis)
         && context.clock().busyPercent() < CROWDED_PERCENT;
   }
@@ -83,8 +85,10 @@ final class Soundings {
               .forEach(peer -> context.peers().send(peer, new Sounding(term, Sounding.Step.CALL, nowMillis)));
       case CALL -> context.peers().send(from, new Sounding(term, Sounding.Step.ECHO, sounding.millis()));
       case ECHO -> {
-        if (leader != Vote.NOBODY && leader != context.self()) {
-          long tripMillis = nowMillis - sounding.millis();
+        // The leader's trips wait for this disk, and an echo may not have.
+        DiskHealth disk = context.store().health();
+        if (leader != Vote.NOBODY && leader != context.self() && disk.isQuick()) {
+          long tripMillis = nowMillis - sounding.millis() + disk.usualSyncMillis();
           context.peers().send(leader, new Sounding(term, Sounding.Step.REPORT, tripMillis));
         }
       }

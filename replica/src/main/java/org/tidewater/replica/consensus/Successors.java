@@ -136,7 +136,7 @@ final class Successors {
 
   /** A follower that would do better, or {@link Vote#NOBODY} if this leader stays. */
   int choose(long nowMillis) {
-    if (soundings.quicker() != Vote.NOBODY && candidates.get(soundings.quicker()).quickDisk) {
+    if (soundings.quicker() != Vote.NOBODY) {
       return soundings.quicker();
     } else if (context.store().health().isSlow()) {
       // Unless a majority's disks are quick, any leader would wait.
