@@ -24,7 +24,7 @@ These verdicts are a model's reading of the diff from `6aef3980` to `efbfb646`. 
 | `LostBooks`: a root on old disks | Such a root may answer old requests before its rebuild, if its disks lack no answer. Its own instructions may then settle though they had never locked. This was added after seed 9700037 failed, for [an open bug](bugs/old-root-serves-beside-child-ahead.md) that gives a wrong answer. A false outcome still fails a seed | Mend the bug, and remove the excuse. Until then, passing seeds say nothing of this case |
 | `LostBooks`: bookmarks | Half its seeds had none, so old disks served until a link gave them away. Now all have them. An excuse went too, but that way into a rebuild is drawn far less | Draw it again, and excuse only the answers given before the loss was noticed |
 | `LostBooks`: a second loss | A ledger that was once restored always comes back from a backup the second time, never from old disks or a late keeper | Draw those too |
-| `LostBooks`: both roots | After they were lost together, neither goes back to the same backup. The draw is new, and it avoids [an open bug](bugs/second-loss-suspends-the-receiver.md) | Remove the exception with the bug |
+| `LostBooks`: both roots | After they were lost together, neither goes back to the same backup. The draw is new, and it avoids [an open bug](bugs/second-loss-suspends-the-receiver.md) | Done: the bug is mended, and the exception is gone |
 | Pinned seeds 260, 329, 338, 70288 and 7003562 | The draws have changed, so they may no longer reach the bugs that they are named for | Plant each old bug and pin a seed that catches it, or write the case out |
 | `ChannelTest`'s property, and two of its cases | It no longer rotates cards, and a rebuild may restart a pair any number of times. `TrunkTest` rotates, but demands only that all arrives in the end | Rotate again, demand order and no repeat between restarts, and bound the restarts |
 | `FundsMailTest`'s property | It waits 300 ms after the cards are exchanged, so no parcel overtakes a JOIN | Drop the wait, and allow that one restart |

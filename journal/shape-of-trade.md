@@ -170,4 +170,4 @@ Everything new between two ledgers goes in one level, 3, which stays open until 
 - `Levels.ofNotes` follows the route above level 2. It must give the sender's own level, since no hop reads a note. A sender uses the new form only once the counterparty's note has borne level 3, so a first note has the old one.
 - `Dialect.concernsRoutes` turns true above level 2. Every ledger then sends SPEAKS, tickets bear their route's level, and `Levels.route` counts the cash tree, on which sellers' tags would then depend. So raise the level once, by itself, and keep a route's level for each tree. Corporate actions ask only the securities tree.
 - As built, a link offers level 3 only once it has brought a message, since `Enquiries.mayBeEmpty` takes a link that has not moved as a sign of empty disks. Tickets stay at level 1, since no instruction needs more.
-- A level above 2 binds once it has been said twice, and the ledger cannot then go back to 0.5.0. While level 3 is open, two builds that speak it must not meet.
+- Level 3 binds once it has been said, since 0.5.0 cannot open these books anyway. While level 3 is open, two builds that speak it must not meet.

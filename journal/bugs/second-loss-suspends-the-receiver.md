@@ -14,16 +14,15 @@ Then the cash root and the buyer went back to the same backups again. The cash r
 A root believes a child's posting if it bears the root's own seal. A leg that is found by a claim comes down as RESTATED, which has no seal.
 In the second rebuild the depository shows that the trade settled, but the only record of its amount is the seller's bare word. The payer would confirm it with its claim, but the links have gone on by then.
 
-## Why it is open
+## Fix
 
-| Option | Why not |
+From level 3, RESTATED bears a seal, as SETTLED does. A link that reopens says SPEAKS ahead of any SEEK, so the answer is sealed at once. A child that runs 0.5.0 is sent none.
+
+| Other option | Why not |
 |---|---|
 | The cash root holds the seller's word for its operator, as the depository does | Tried. The seller's link goes on meanwhile with a balance that lacks the credit, so the seller freezes with `omnibus_mismatch`. That is worse |
 | The root believes the receiver | A child could then name its own amount |
-| RESTATED bears a seal | It looks right. It needs a new message and a new level, and was not built |
-
-A backup that is taken after the rebuild avoids it. The simulator does not send a root back to its old backup once both roots have been lost together.
 
 ## Test
 
-`RebuildTwiceTest.aReceiverGoesOnThoughItsPayerIsLostAgainToo` is expected to fail.
+`RebuildTwiceTest.aReceiverGoesOnThoughItsPayerIsLostAgainToo`. The simulator again sends a root back to its old backup after both roots were lost together.

@@ -50,6 +50,8 @@ record PartsInRebuild(Parts parts) implements Workings {
   public void reopened(Link link) {
     relays().forEach(relay -> relay.forgetAllowance(link));
     parts.context.levels().forget(link.neighbour());
+    // Ahead of any SEEK, whose answer depends on it.
+    parts.succession.tellAgain(link);
     parts.gazette.forget(link.neighbour());
     parts.counterparties.mailbox().reopened(link);
   }

@@ -36,7 +36,6 @@ class LevelsTest {
   private final TestNetwork net = TestNetwork.ofTheFirstLevel();
 
   LevelsTest() {
-    net.promises = false;
     net.fund("alpha", SHARE, 100);
     net.fund("beta", EURO, 5_000);
   }
@@ -139,34 +138,34 @@ class LevelsTest {
 
   @Test
   void aLedgerCanGoBackFromALevelThatNoNeighbourSpeaks() {
-    net.upgrade(speaking(3), "alpha");
+    net.upgrade(speaking(4), "alpha");
     promise("alpha", "cust1");
-    assertThat(whyAlphaCannotGoBackTo(2)).isNull();
+    assertThat(whyAlphaCannotGoBackTo(3)).isNull();
 
-    net.upgrade(speaking(3), "cust1");
+    net.upgrade(speaking(4), "cust1");
     promise("cust1");
-    assertThat(levels("cust1").with(ALPHA)).as("alpha has only offered it").isEqualTo(2);
-    assertThat(whyAlphaCannotGoBackTo(2)).isNull();
+    assertThat(levels("cust1").with(ALPHA)).as("alpha has only offered it").isEqualTo(3);
+    assertThat(whyAlphaCannotGoBackTo(3)).isNull();
 
     promise("alpha");
-    assertThat(levels("cust1").with(ALPHA)).isEqualTo(3);
-    assertThat(whyAlphaCannotGoBackTo(2)).contains("cust1", "level 3");
+    assertThat(levels("cust1").with(ALPHA)).isEqualTo(4);
+    assertThat(whyAlphaCannotGoBackTo(3)).contains("cust1", "level 4");
   }
 
   @Test
   void itPromisesNoMoreThanItsNeighbourSpeaks() {
-    net.upgrade(speaking(4), "alpha");
-    net.upgrade(speaking(3), "cust1");
-    promise("alpha", "cust1");
-    assertThat(List.of(levels("cust1").with(ALPHA), levels("alpha").with(CUSTODIAN)))
-        .containsOnly(3);
-    assertThat(whyAlphaCannotGoBackTo(3)).isNull();
-
+    net.upgrade(speaking(5), "alpha");
     net.upgrade(speaking(4), "cust1");
-    assertThat(levels("cust1").with(ALPHA)).isEqualTo(3);
     promise("alpha", "cust1");
     assertThat(List.of(levels("cust1").with(ALPHA), levels("alpha").with(CUSTODIAN)))
         .containsOnly(4);
+    assertThat(whyAlphaCannotGoBackTo(4)).isNull();
+
+    net.upgrade(speaking(5), "cust1");
+    assertThat(levels("cust1").with(ALPHA)).isEqualTo(4);
+    promise("alpha", "cust1");
+    assertThat(List.of(levels("cust1").with(ALPHA), levels("alpha").with(CUSTODIAN)))
+        .containsOnly(5);
   }
 
   @Test
@@ -175,12 +174,12 @@ class LevelsTest {
     net.fund("alpha", EURO, 1);
     net.buy("beta", net.sell("alpha", 40, 1_000));
     net.run();
-    net.upgrade(speaking(3), route);
-    assertThat(levels("alpha").route()).isEqualTo(2);
+    net.upgrade(speaking(4), route);
+    assertThat(levels("alpha").route()).isEqualTo(3);
 
     promise(route);
 
-    assertThat(levels("alpha").route()).isEqualTo(3);
+    assertThat(levels("alpha").route()).isEqualTo(4);
   }
 
   @Test
@@ -196,7 +195,6 @@ class LevelsTest {
   void aBankOfTheFirstLevelHoldsBackOnlyItsOwnTree() {
     String[] shares = {"M", "C", "cust1", "alpha", "fund1"};
     net.upgrade(speaking(3), shares);
-    promise(shares);
 
     assertThat(Stream.of(Tree.values()).map(levels("alpha")::route)).containsExactly(3, 1);
     assertThat(levels("fund1").carriesSellersTags()).isTrue();

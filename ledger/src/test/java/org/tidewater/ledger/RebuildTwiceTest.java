@@ -44,16 +44,14 @@ class RebuildTwiceTest extends RebuildFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "second-loss-suspends-the-receiver",
-      withExceptions = AssertionError.class)
   void aReceiverGoesOnThoughItsPayerIsLostAgainToo() {
     loseATradeWithBothRoots("bank");
 
     rebuildTogether(List.of("C", "bank2", "beta"));
 
     assertThat(net.ledgers.get("C").health(net.nowMillis).alarms())
-        .doesNotContainKey(Alarm.CHILD_DIFFERS);
+        .doesNotContainKeys(Alarm.CHILD_DIFFERS, Alarm.NEIGHBOUR_MISBEHAVED);
+    assertThat(omnibus("C", "bank1", EURO)).isEqualTo(1_400L);
   }
 
   private void loseATradeWithBothRoots(String hub) {

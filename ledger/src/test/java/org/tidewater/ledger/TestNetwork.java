@@ -79,9 +79,6 @@ final class TestNetwork {
    */
   boolean bids;
 
-  /** Whether a ledger promises each level that it owes, as a leader does. */
-  boolean promises = true;
-
   /** Hears the name of each ledger that has just applied a command. */
   Consumer<String> afterEach = _ -> {};
 
@@ -327,11 +324,6 @@ final class TestNetwork {
     for (boolean moved = true; moved; ) {
       moved = false;
       for (String from : ledgers.keySet()) {
-        if (promises
-            && ledgers.get(from).levels().owesPromise()
-            && ledgers.get(from).recovery().isServing()) {
-          apply(from, new Command.Levelling.Promise());
-        }
         for (Link link : ledgers.get(from).links().all()) {
           while (step(from, link.neighbour().value())) {
             moved = true;

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.command;
 
+import org.tidewater.protocol.value.Seal;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
@@ -37,9 +38,9 @@ public record Settlement(Attempt attempt, Secret secret, Kind kind, Direction di
   }
 
   /** For a neighbour that speaks this level. The scope is as the link's upper end sees it. */
-  public Message.Restated restated(@Nullable Scope scope, int level) {
+  public Message.Restated restated(@Nullable Scope scope, Seal seal, int level) {
     return new Message.Restated(
-        attempt, secret, kind, direction, leg, level < Dialect.PRIVATE_LEVEL ? null : scope);
+        attempt, secret, kind, direction, leg, level < Dialect.PRIVATE_LEVEL ? null : scope, level < Dialect.THIRD_LEVEL ? Seal.NONE : seal);
   }
 
   public void write(ByteWriter out) {

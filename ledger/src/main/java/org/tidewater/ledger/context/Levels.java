@@ -30,7 +30,7 @@ import org.tidewater.protocol.value.Tree;
  */
 public final class Levels {
   /** No release that speaks less can open these books, so there is no going back from it. */
-  private static final int BINDING_LEVEL = Dialect.PRIVATE_LEVEL;
+  private static final int BINDING_LEVEL = Dialect.THIRD_LEVEL;
 
   private final LedgerConfig config;
   private final Dialect dialect;
@@ -124,12 +124,15 @@ public final class Levels {
     review();
   }
 
-  /** That link may have lost messages, so this ledger says again what it speaks. */
+  /**
+   * That link may have lost messages, and that neighbour may be rebuilt under 0.5.0. So both say
+   * again what they speak.
+   */
   public void forget(LedgerName neighbour) {
     told.remove(neighbour);
     promisedTo.remove(neighbour);
     promisedBy.remove(neighbour);
-    heard.computeIfPresent(neighbour, (_, last) -> atMost(BINDING_LEVEL, last));
+    heard.computeIfPresent(neighbour, (_, last) -> atMost(Dialect.PRIVATE_LEVEL, last));
     review();
   }
 
@@ -154,7 +157,7 @@ public final class Levels {
     securitiesRoute = leastAbove(Tree.SECURITIES);
     cashRoute = leastAbove(Tree.CASH);
     // Level 2 asks nothing of banks, and a fund's sellers' tags must not depend on one.
-    int ofBanks = dialect.refusesOldRoutes() ? cashRoute : Math.max(cashRoute, BINDING_LEVEL);
+    int ofBanks = dialect.refusesOldRoutes() ? cashRoute : Math.max(cashRoute, Dialect.PRIVATE_LEVEL);
     route = Math.min(securitiesRoute, ofBanks);
     linksTold = 0;
     owesPromise =
@@ -190,7 +193,7 @@ public final class Levels {
     boolean isInHouse =
         config.role() == Role.INSTITUTION && (config.isFund() || !config.trusts(neighbour));
     boolean hasGoneBack = told.getOrDefault(neighbour, Speaks.FIRST).level() > dialect.highest();
-    boolean isDue = dialect.refusesOldRoutes() || (isInUse && dialect.highest() > BINDING_LEVEL);
+    boolean isDue = dialect.refusesOldRoutes() || (isInUse && dialect.highest() > Dialect.PRIVATE_LEVEL);
     if (!isDue && !isInHouse && !isAsked(neighbour) && !hasGoneBack) {
       return null;
     }
@@ -275,14 +278,16 @@ public final class Levels {
       List<LedgerName> neighbours,
       Predicate<LedgerName> isInUse,
       BiConsumer<LedgerName, Speaks> link) {
-    for (LedgerName neighbour : neighbours) {
-      Speaks news = newsFor(neighbour, isInUse.test(neighbour));
-      if (news != null) {
-        told.put(neighbour, news);
-        link.accept(neighbour, news);
-      }
-    }
+    neighbours.forEach(neighbour -> tellOne(neighbour, isInUse.test(neighbour), link));
     linksTold = neighbours.size();
+  }
+
+  public void tellOne(LedgerName neighbour, boolean isInUse, BiConsumer<LedgerName, Speaks> link) {
+    Speaks news = newsFor(neighbour, isInUse);
+    if (news != null) {
+      told.put(neighbour, news);
+      link.accept(neighbour, news);
+    }
   }
 
   private record Stored(

@@ -65,6 +65,10 @@ public final class Succession {
     }
   }
 
+  public void tellAgain(Link reopened) {
+    levels.tellOne(reopened.neighbour(), isInUse(reopened.neighbour()), this::send);
+  }
+
   private record Stored(Command.@Nullable Stop last) {}
 
   public List<Section> sections() {

@@ -275,12 +275,11 @@ final class LooseEnds {
       return true;
     } else if (message instanceof Message.Resumed) {
       return noteWhole(sender);
-    } else if (message
-        instanceof
-        Message.Restated(var attempt, var secret, var kind, var direction, var leg, var scope)) {
-      Settlement settlement = new Settlement(attempt, secret, kind, direction, leg);
-      return takeFromParent(sender, settlement, Scopes.fromParent(context.config(), scope))
-          || takeFromChild(sender, settlement, Scopes.fromChild(context.config(), scope));
+    } else if (message instanceof Message.Restated one) {
+      Settlement leg =
+          new Settlement(one.attempt(), one.secret(), one.kind(), one.direction(), one.leg());
+      return takeFromParent(sender, leg, Scopes.fromParent(context.config(), one.scope()), one.seal())
+          || takeFromChild(sender, leg, Scopes.fromChild(context.config(), one.scope()));
     } else if (message instanceof Message.Echo(var asset)) {
       return suspense.takeEcho(sender.neighbour(), asset);
     } else if (message instanceof Message.Seek seek) {
@@ -356,7 +355,7 @@ final class LooseEnds {
     return child != null;
   }
 
-  private boolean takeFromParent(Link sender, Settlement leg, @Nullable Scope scope) {
+  private boolean takeFromParent(Link sender, Settlement leg, @Nullable Scope scope, Seal seal) {
     if (!sender.neighbour().equals(searches.parentIn(leg.leg().tree()))) {
       return false;
     }
@@ -366,6 +365,7 @@ final class LooseEnds {
     boolean isAsserted = evidence.assertions.containsKey(leg.attempt().hash());
     Due due = isAsserted ? evidence.due(leg, false) : new Due(leg, false);
     due.abovePosition = context.messagePosition();
+    due.seal = seal;
     due.learn(scope);
     if (isAsserted) {
       restate(List.of(), false);

@@ -2,6 +2,7 @@ package org.tidewater.ledger.rebuild;
 
 import static java.util.Objects.requireNonNull;
 
+import org.tidewater.protocol.value.Seal;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -140,7 +141,7 @@ public final class Searches {
     LedgerName parent = requireNonNull(parentIn(leg.leg().tree()));
     sendIfOpen(
         parent,
-        leg.restated(Scopes.forParent(context.config(), scope), context.levels().with(parent)));
+        leg.restated(Scopes.forParent(context.config(), scope), Seal.NONE, context.levels().with(parent)));
   }
 
   /** Its instruction has ended. */

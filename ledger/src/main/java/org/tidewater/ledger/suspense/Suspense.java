@@ -2,6 +2,10 @@ package org.tidewater.ledger.suspense;
 
 import static java.util.Objects.requireNonNull;
 
+import org.tidewater.ledger.seal.HolderCode;
+import org.tidewater.ledger.seal.Seals;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.protocol.value.Seal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -428,7 +432,10 @@ public final class Suspense {
       unechoed.merge(omnibus(child.neighbour(), one.leg().asset()), 1, Integer::sum);
     }
     child.send(
-        one.restated(entry.posting().receipt().scope(), context.levels().with(child.neighbour())));
+        one.restated(
+            entry.posting().receipt().scope(),
+            sealOf(entry, child),
+            context.levels().with(child.neighbour())));
     book.omnibusOf(child.neighbour()).markPosted(one.leg().asset(), child.sent());
     var placing =
         new SuspenseEntry.Placing(
@@ -437,6 +444,27 @@ public final class Suspense {
     remove(entry);
     add(told);
     return told;
+  }
+
+  /** By it these books believe that child, should they go back to before now. */
+  private Seal sealOf(SuspenseEntry entry, Link child) {
+    Role role = context.config().role();
+    Scope scope = entry.posting().receipt().scope();
+    // An institution that has forgotten who decided it has nothing to swear to.
+    if (role.isHub() || (!role.isRoot() && scope == null)) {
+      return Seal.NONE;
+    }
+    Settlement one = entry.settlement();
+    var subject =
+        new Seals.Subject(
+            HolderCode.of(child.neighbour()),
+            child.sent() + 1,
+            one.attempt(),
+            one.kind(),
+            one.direction(),
+            one.leg());
+    boolean isFromAbove = scope != null && scope.stepsUp() != 0;
+    return context.seals().seal(subject, isFromAbove ? HolderCode.ABOVE : HolderCode.UNKNOWN);
   }
 
   public Section section() {

@@ -214,6 +214,7 @@ public sealed interface Message {
    * Upwards, a late word that a ledger below has booked it.
    *
    * @param scope as the parent sees it. It takes level 2, and is given only inside an institution
+   * @param seal as on SETTLED. It takes level 3
    */
   record Restated(
       Attempt attempt,
@@ -221,7 +222,8 @@ public sealed interface Message {
       Kind kind,
       Direction direction,
       Leg leg,
-      @Nullable Scope scope)
+      @Nullable Scope scope,
+      Seal seal)
       implements Message {}
 
   /** The child has taken in one more restated debit, so its later locks of this asset are sound. */

@@ -1,5 +1,6 @@
 package org.tidewater.protocol.message;
 
+import org.tidewater.protocol.value.Seal;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.tidewater.protocol.message.Message.Claim;
@@ -46,7 +47,7 @@ public final class MessageCodec {
   private static final int[] BYTES = {
     0, 59, 33, 33, 41, 75, 50, 42, 41, 51, 43, 34, 34, 42, 9, 6, 5, 13, 67, 83, 49, 5, 3, 0, 0, 0,
     0, 0, 2, 6, 9, 9, 161, 1, 0, 41, 41, 1, 59, 53, 54, 0, 0, 0, 0, 81, 9, 5, 10, 9, 17, 9, 0, 0, 0,
-    0, 34, 41, 161, 10
+    0, 34, 41, 161, 10, 67
   };
 
   /** Added to the tag of a message that ends with its via, its seal, its memo or its scope. */
@@ -59,7 +60,7 @@ public final class MessageCodec {
     mayBeMarked(Integer.BYTES, 1, 5, 18, 19);
     mayBeMarked(Long.BYTES, 6, 9);
     mayBeMarked(Memo.BYTES, 8, 20);
-    mayBeMarked(1, 38);
+    mayBeMarked(1, 38, 60);
   }
 
   private MessageCodec() {}
@@ -154,9 +155,11 @@ public final class MessageCodec {
         m.words().forEach(out::writeLong);
       }
       case Message.Restated m -> {
-        m.attempt().cutoff().write(out.writeByte(marked(38, m.scope() != null)));
+        int tag = m.seal().isPresent() ? 60 : 38;
+        m.attempt().cutoff().write(out.writeByte(marked(tag, m.scope() != null)));
         m.secret().write(out);
         m.leg().write(out.writeEnum(m.kind()).writeEnum(m.direction()));
+        writeSeal(m.seal().bits(), out);
         if (m.scope() != null) {
           m.scope().write(out);
         }
@@ -317,17 +320,8 @@ public final class MessageCodec {
               Stream.generate(in::readLong).limit(Message.Published.WORDS).toList());
       case 22 -> new Message.Speaks(in.readByte(), in.readByte());
       case 35 -> new Message.Hold(Attempt.read(in));
-      case 38 -> {
-        Cutoff cutoff = Cutoff.read(in);
-        Secret secret = Secret.read(in);
-        yield new Message.Restated(
-            new Attempt(hasher.hash(secret), cutoff),
-            secret,
-            Kind.read(in),
-            Direction.read(in),
-            Leg.read(in),
-            marked ? Scope.read(in) : null);
-      }
+      case 38 -> readRestated(in, hasher, false, marked);
+      case 60 -> readRestated(in, hasher, true, marked);
       case 46 -> new Message.Echo(Asset.read(in));
       case 39 -> readSeek(in);
       case 40 -> {
@@ -338,6 +332,22 @@ public final class MessageCodec {
       case 36 -> new Message.Release(Attempt.read(in));
       default -> throw new MalformedException("no such message: " + tag);
     };
+  }
+
+  private static Message.Restated readRestated(
+      ByteReader in, Hasher hasher, boolean isSealed, boolean hasScope) {
+    Cutoff cutoff = Cutoff.read(in);
+    Secret secret = Secret.read(in);
+    Kind kind = Kind.read(in);
+    Direction direction = Direction.read(in);
+    Leg leg = Leg.read(in);
+    Seal seal = isSealed ? Seal.read(in) : Seal.NONE;
+    if (isSealed != seal.isPresent()) {
+      throw new MalformedException("a mark is never zero");
+    }
+    Attempt attempt = new Attempt(hasher.hash(secret), cutoff);
+    return new Message.Restated(
+        attempt, secret, kind, direction, leg, hasScope ? Scope.read(in) : null, seal);
   }
 
   private static Memo memo(ByteReader in, boolean marked) {

@@ -125,6 +125,23 @@ class MessageCodecTest {
   }
 
   @Property
+  void aSealedRestatementIsATypeOfItsOwn(@ForAll long seed) {
+    Secret secret = new Secret(seed, 1, 2, 3);
+    Attempt attempt = new Attempt(secret.hash(), new Cutoff(1_000));
+    Leg leg = new Leg(Asset.of("EUR"), new Amount(5));
+    List<Message> messages = new ArrayList<>();
+    for (Seal seal : List.of(Seal.NONE, new Seal(seed | 1))) {
+      for (Scope scope : Arrays.asList(null, Scope.NETWORK)) {
+        messages.add(
+            new Message.Restated(attempt, secret, Kind.TRADE, Direction.IN, leg, scope, seal));
+      }
+    }
+    assertThat(MessageRun.of(messages)).containsExactlyElementsOf(messages);
+    assertThat(messages.stream().map(message -> encode(message).length))
+        .containsExactly(59, 60, 67, 68);
+  }
+
+  @Property
   void aMarkedMessageIsATypeOfItsOwn(@ForAll long seed) {
     Random random = new Random(seed);
     Message.Expect expect = (Message.Expect) ofABid(random).getFirst();

@@ -116,11 +116,6 @@ public final class LostBooks {
       simulation.runFor(READ_EVERY_MILLIS);
       simulation.oracle().audit();
       followTheRunbook();
-      List<LedgerName> roots = Stream.of(Tree.values()).map(cluster.topology()::root).toList();
-      if (struck.keySet().containsAll(roots)) {
-        // See journal/bugs/second-loss-suspends-the-receiver.md.
-        roots.forEach(backups::remove);
-      }
     }
     operators.demandEmptySuspense(entry -> entry.owner() != null);
     makeGoodLostCredits();
