@@ -12,7 +12,7 @@ A ledger that had lost a match used to stay silent about it, in case its desk se
 | What if the match is in the backup, and answers that reminder before it ends as lost? | It sends the denial itself when it ends. The model fails without that |
 | What if the other side had settled, and denies only because it is finished? | The survivor has a lock, whose outcome it waits for |
 | What if the other side had expired? | A side with no time left ignores the denial, and expires too. An issuer no longer withdraws a ticket that it had only offered again as a reminder, or a clock that is a little ahead would turn its taker's fail into a cancel |
-| And if it had widened its margins, or its clock was far ahead? | Then the survivor has time left, and [ends as cancelled](bugs/early-expiry-cancels-other-side.md). Nothing could have settled. The simulator's judge allows just that |
+| And if it had widened its margins, or its clock was far ahead? | Then the survivor has time left, and used to [end as cancelled](bugs/early-expiry-cancels-other-side.md). A denial now says which deadlines have expired |
 | Can a desk cancel alone this way? | No. The model demands that a denied side's counterpart is lost, settled, expired or cancelled by both |
 | And a survivor on 0.5.0? | It heeds a denial once its desk cancels, as before. No note is new |
 

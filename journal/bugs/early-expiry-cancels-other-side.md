@@ -15,10 +15,17 @@ A ledger denies a match that has ended just as one that it has lost, and [a deni
 
 We first blamed a clock that was far ahead. That would do it too, but this ledger's was 113 ms ahead at most.
 
-## Why it is open
+## Fix
 
-A denial would have to say why, which needs a new note and a new level. A denied side that waited for its own expiry would keep its funds and its match for days after a real loss.
+A ledger keeps, for each pair, the latest deadline of a match that has expired there, and a denial bears it. A denied side whose deadline is no later waits for its own expiry, which is then seconds away.
+The number goes where 0.5.0 has padding, so it needs no level. A side still ends as `cancelled` if either ledger runs 0.5.0.
+
+| Other option | Why not |
+|---|---|
+| Every denied side waits for its expiry | It would keep its funds and its match for days after a real loss |
+| The denial says why that one match ended | The ledger has forgotten the match by then |
+| The denial gives the ledger's present margins | They may have narrowed again |
 
 ## Test
 
-`DeniedMatchTest.aMatchWhoseOtherSideHasExpiredEarlyExpiresToo` is expected to fail. The simulator's `MatchJudge` allows the case.
+`DeniedMatchTest.aMatchWhoseOtherSideHasExpiredEarlyExpiresToo`. The simulator's `MatchJudge` no longer allows the case.

@@ -73,7 +73,6 @@ class DeniedMatchTest extends RebuildFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "early-expiry-cancels-other-side", withExceptions = AssertionError.class)
   void aMatchWhoseOtherSideHasExpiredEarlyExpiresToo() {
     Handle sale = send("alpha", true);
     Handle purchase = send("beta", false);

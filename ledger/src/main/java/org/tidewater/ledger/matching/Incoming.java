@@ -259,9 +259,9 @@ final class Incoming implements Counterparties.Listener {
   private void whileMatched(Listing own, Note note) {
     switch (note) {
       case Note.Cancel _ -> counterpartyCancels(own);
-      case Note.Withdraw _ when !own.isIssuer() -> onDenied(own);
+      case Note.Withdraw denial when !own.isIssuer() -> onDenied(own, denial.expiredMillis());
       case Note.Answer answer when !answer.agrees() && answer.taker() == own.taker() ->
-          onDenied(own);
+          onDenied(own, answer.expiredMillis());
       case Note.Offer _ when !own.isIssuer() -> outgoing.repeat(own, Owed.TAKE);
       case Note.Take take when own.isIssuer() -> onTakenAgain(own, take);
       case Note.Confirm _ -> outgoing.repeat(own, Owed.AGREE);
@@ -271,10 +271,13 @@ final class Incoming implements Counterparties.Listener {
 
   /**
    * The other side is gone, so this one ends once it has no lock. Only that lock's outcome tells
-   * whether the other had settled. With no time left it expires, as the other may have.
+   * whether the other had settled. If the other may have expired, this one expires too.
    */
-  private void onDenied(Listing own) {
-    if (own.cancels() || matching.fit.leavesTime(own.agreed(), context.nowMillis())) {
+  private void onDenied(Listing own, long expiredMillis) {
+    boolean mayHaveExpired =
+        own.agreed().deadline().epochMillis() <= expiredMillis
+            || !matching.fit.leavesTime(own.agreed(), context.nowMillis());
+    if (own.cancels() || !mayHaveExpired) {
       own.noteDenial();
       own.noteCounterpartysCancel();
       principals.counterpartyCancels(own.party());

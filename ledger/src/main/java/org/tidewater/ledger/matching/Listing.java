@@ -433,7 +433,7 @@ final class Listing extends Row {
     set(OWED, owes ? get(OWED) | note.bit() : get(OWED) & ~note.bit());
   }
 
-  Note note(Owed owed) {
+  Note note(Owed owed, long expiredMillis) {
     return switch (owed) {
       case OFFER ->
           state() == State.MATCHED
@@ -441,9 +441,10 @@ final class Listing extends Row {
               : new Note.Offer(offer(), terms(), get(ANSWERS));
       case TAKE -> new Note.Take(hash(), offer(), agreed().deadline(), agreed().date(), mark());
       case CONFIRM -> new Note.Confirm(hash(), taker(), settling());
-      case AGREE, RETRACT -> new Note.Answer(hash(), taker(), owed == Owed.AGREE);
+      case AGREE -> new Note.Answer(hash(), taker(), true, 0);
+      case RETRACT -> new Note.Answer(hash(), taker(), false, expiredMillis);
       case CANCEL -> new Note.Cancel(hash());
-      case WITHDRAW -> new Note.Withdraw(offer());
+      case WITHDRAW -> new Note.Withdraw(offer(), expiredMillis);
       case REPLACE -> new Note.Replace(offer(), taker());
       case RETURN -> new Note.Return(hash());
       case INVITE -> new Note.Invite(hash(), taker());

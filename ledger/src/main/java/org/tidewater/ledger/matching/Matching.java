@@ -361,7 +361,11 @@ public final class Matching {
   }
 
   public void endsUnsettled(long party) {
-    crossings.undo(listings.ofParty(party));
+    Listing own = listings.ofParty(party);
+    crossings.undo(own);
+    if (isBound(party)) {
+      outgoing.expiries.endsUnsettled(own.pair(), own.agreed().deadline());
+    }
   }
 
   /** A listed instruction has its outcome, or has been amended. */
@@ -441,6 +445,7 @@ public final class Matching {
     return List.of(
         section(),
         outgoing.section(),
+        outgoing.expiries.section(),
         room.section(),
         crossings.section(),
         heirs.section(),

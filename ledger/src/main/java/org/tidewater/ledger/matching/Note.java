@@ -29,8 +29,12 @@ sealed interface Note {
    */
   record Offer(HashLock hash, MatchTerms terms, long answers) implements Note {}
 
-  /** The offer has ended unmatched. */
-  record Withdraw(HashLock hash) implements Note {}
+  /**
+   * The offer has ended unmatched.
+   *
+   * @param expiredMillis as {@link Expiries#throughMillis}. 0.5.0 sends padding in its place
+   */
+  record Withdraw(HashLock hash, long expiredMillis) implements Note {}
 
   /** The taker asks for a ticket, for these times, and ends its own offer. It is not yet bound. */
   record Take(HashLock hash, HashLock ownOffer, Deadline deadline, SettlementDate date, Mark mark)
@@ -44,7 +48,7 @@ sealed interface Note {
   record Confirm(HashLock hash, long taker, HashLock settling) implements Note {}
 
   /** If the taker agrees, the trade is matched. If not, it had ended, and the issuer is free. */
-  record Answer(HashLock hash, long taker, boolean agrees) implements Note {}
+  record Answer(HashLock hash, long taker, boolean agrees, long expiredMillis) implements Note {}
 
   /** Its sender wants the matched trade ended, and cannot take that back. */
   record Cancel(HashLock hash) implements Note {}
@@ -66,7 +70,7 @@ sealed interface Note {
     hash().write(out);
     switch (this) {
       case Offer offer -> offer.terms().write(out.writeByte(1).writeVarint(offer.answers()));
-      case Withdraw _ -> out.writeByte(2);
+      case Withdraw withdraw -> out.writeByte(2).writeVarint(withdraw.expiredMillis());
       case Take take -> {
         take.ownOffer().write(out.writeByte(3));
         take.deadline().write(out);
@@ -80,7 +84,7 @@ sealed interface Note {
       case Return _ -> out.writeByte(7);
       case Invite invite -> out.writeByte(8).writeVarint(invite.offers());
       case Answer answer ->
-          out.writeByte(6).writeLong(answer.taker()).writeBoolean(answer.agrees());
+          out.writeByte(6).writeLong(answer.taker()).writeBoolean(answer.agrees()).writeVarint(answer.expiredMillis());
     }
     return out.toArray();
   }
@@ -88,6 +92,11 @@ sealed interface Note {
   /** Throws {@link MalformedException} for anything but a note. */
   static Note read(ByteReader body) {
     return body.read(in -> decode(HashLock.read(in), in));
+  }
+
+  /** A number that a later release has added at the end of a note, or 0. */
+  private static long readLater(ByteReader in) {
+    return in.remaining() == 0 ? 0 : in.readVarint();
   }
 
   private static Note decode(HashLock hash, ByteReader in) {
@@ -100,13 +109,13 @@ sealed interface Note {
         }
         yield new Offer(hash, terms, answers);
       }
-      case 2 -> new Withdraw(hash);
+      case 2 -> new Withdraw(hash, readLater(in));
       case 3 ->
           new Take(
               hash, HashLock.read(in), Deadline.read(in), SettlementDate.read(in), Mark.read(in));
       case 4 -> new Confirm(hash, in.readLong(), HashLock.read(in));
       case 5 -> new Cancel(hash);
-      case 6 -> new Answer(hash, in.readLong(), in.readBoolean());
+      case 6 -> new Answer(hash, in.readLong(), in.readBoolean(), readLater(in));
       case 7 -> new Return(hash);
       case 8 -> new Invite(hash, in.readVarint());
       case 9 -> new Hint(hash, MatchTerms.read(in));

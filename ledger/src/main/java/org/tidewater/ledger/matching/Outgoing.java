@@ -34,6 +34,7 @@ final class Outgoing {
   private final Counts offered = new Counts();
   private final NoteQueue owing;
   private final NoteRates rates;
+  final Expiries expiries;
 
   private final IntPredicate mustWait;
 
@@ -45,6 +46,7 @@ final class Outgoing {
     this.rates = new NoteRates(context, counterparties);
     this.counterparties = counterparties;
     this.listings = listings;
+    this.expiries = new Expiries(context);
   }
 
   void owe(Listing listing, Owed note) {
@@ -122,7 +124,7 @@ final class Outgoing {
     for (Listing listing = next(pair); listing != null; listing = next(pair)) {
       Owed note = requireNonNull(listing.firstOwed());
       // With no card the note is lost. A next card begins an epoch, which says all again.
-      if (to.isLive() && !to.send(listing.note(note).toBytes())) {
+      if (to.isLive() && !to.send(listing.note(note, expiries.throughMillis(pair)).toBytes())) {
         break;
       }
       drop(listing, note);

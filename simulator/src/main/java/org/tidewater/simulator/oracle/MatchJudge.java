@@ -137,21 +137,11 @@ final class MatchJudge {
 
   static void judgeCancelled(View view, Collection<View> all) {
     if (view.is(Status.CANCELLED)
-        && !wasDeniedAfterAnExpiry(view, all)
         && (!view.mayBeCancelled()
             || all.stream()
                 .anyMatch(other -> areMatched(view, other) && !other.mayBeCancelled()))) {
       throw Promise.MATCHING.broken(view + " was cancelled without a party's asking");
     }
-  }
-
-  /** See journal/bugs/early-expiry-cancels-other-side.md. */
-  private static boolean wasDeniedAfterAnExpiry(View view, Collection<View> all) {
-    return !view.instruction().cancelRequested()
-        && requireNonNull(view.instruction().match()).counterpartyCancels()
-        && all.stream()
-            .anyMatch(
-                other -> other.is(Status.EXPIRED) && other.hasHashOf(view) && fit(view, other));
   }
 
   /** A seller that has not heard the last answer must not deny the match. */

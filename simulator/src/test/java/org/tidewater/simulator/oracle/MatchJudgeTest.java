@@ -114,7 +114,7 @@ class MatchJudgeTest {
   }
 
   @Test
-  void orByTheDenialOfASideThatHasExpired() {
+  void norByTheDenialOfASideThatHasExpired() {
     Instruction sale = sale(Status.CANCELLED).instruction();
     Match match = new Match(sale.match().agreed(), false, true, 0, 0, null);
     Instruction shown =
@@ -133,7 +133,7 @@ class MatchJudgeTest {
             SettlementDate.NONE,
             null);
     View denied = new View(new LedgerName("alice"), shown, false);
-    MatchJudge.judgeCancelled(denied, List.of(purchase("bob", PRICE, Status.EXPIRED)));
+    assertBroken(() -> MatchJudge.judgeCancelled(denied, List.of(purchase("bob", PRICE, Status.EXPIRED))));
     assertBroken(
         () -> MatchJudge.judgeCancelled(denied, List.of(purchase("bob", PRICE, Status.PENDING))));
   }
