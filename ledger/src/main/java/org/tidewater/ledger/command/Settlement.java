@@ -1,6 +1,5 @@
 package org.tidewater.ledger.command;
 
-import org.tidewater.protocol.value.Seal;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
@@ -10,6 +9,7 @@ import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
@@ -40,7 +40,13 @@ public record Settlement(Attempt attempt, Secret secret, Kind kind, Direction di
   /** For a neighbour that speaks this level. The scope is as the link's upper end sees it. */
   public Message.Restated restated(@Nullable Scope scope, Seal seal, int level) {
     return new Message.Restated(
-        attempt, secret, kind, direction, leg, level < Dialect.PRIVATE_LEVEL ? null : scope, level < Dialect.THIRD_LEVEL ? Seal.NONE : seal);
+        attempt,
+        secret,
+        kind,
+        direction,
+        leg,
+        level < Dialect.PRIVATE_LEVEL ? null : scope,
+        level < Dialect.THIRD_LEVEL ? Seal.NONE : seal);
   }
 
   public void write(ByteWriter out) {

@@ -157,7 +157,8 @@ public final class Levels {
     securitiesRoute = leastAbove(Tree.SECURITIES);
     cashRoute = leastAbove(Tree.CASH);
     // Level 2 asks nothing of banks, and a fund's sellers' tags must not depend on one.
-    int ofBanks = dialect.refusesOldRoutes() ? cashRoute : Math.max(cashRoute, Dialect.PRIVATE_LEVEL);
+    int ofBanks =
+        dialect.refusesOldRoutes() ? cashRoute : Math.max(cashRoute, Dialect.PRIVATE_LEVEL);
     route = Math.min(securitiesRoute, ofBanks);
     linksTold = 0;
     owesPromise =
@@ -193,7 +194,8 @@ public final class Levels {
     boolean isInHouse =
         config.role() == Role.INSTITUTION && (config.isFund() || !config.trusts(neighbour));
     boolean hasGoneBack = told.getOrDefault(neighbour, Speaks.FIRST).level() > dialect.highest();
-    boolean isDue = dialect.refusesOldRoutes() || (isInUse && dialect.highest() > Dialect.PRIVATE_LEVEL);
+    boolean isDue =
+        dialect.refusesOldRoutes() || (isInUse && dialect.highest() > Dialect.PRIVATE_LEVEL);
     if (!isDue && !isInHouse && !isAsked(neighbour) && !hasGoneBack) {
       return null;
     }

@@ -103,7 +103,8 @@ public final class RunningDigest {
               case Message.Unseen m -> 65 + m.sought().leg().amount().units();
               case Message.Published m ->
                   45 + (m.edition() + m.piece()) * ODD + m.words().hashCode();
-              case Message.Restated m -> 63 + of(m.attempt()) + m.leg().amount().units() + m.seal().bits();
+              case Message.Restated m ->
+                  63 + of(m.attempt()) + m.leg().amount().units() + m.seal().bits();
               case Message.Resumed _ -> 62;
               case Message.Hold m -> 60 + of(m.attempt());
               case Message.Release m -> 61 + of(m.attempt());

@@ -84,7 +84,10 @@ sealed interface Note {
       case Return _ -> out.writeByte(7);
       case Invite invite -> out.writeByte(8).writeVarint(invite.offers());
       case Answer answer ->
-          out.writeByte(6).writeLong(answer.taker()).writeBoolean(answer.agrees()).writeVarint(answer.expiredMillis());
+          out.writeByte(6)
+              .writeLong(answer.taker())
+              .writeBoolean(answer.agrees())
+              .writeVarint(answer.expiredMillis());
     }
     return out.toArray();
   }

@@ -278,7 +278,8 @@ final class LooseEnds {
     } else if (message instanceof Message.Restated one) {
       Settlement leg =
           new Settlement(one.attempt(), one.secret(), one.kind(), one.direction(), one.leg());
-      return takeFromParent(sender, leg, Scopes.fromParent(context.config(), one.scope()), one.seal())
+      return takeFromParent(
+              sender, leg, Scopes.fromParent(context.config(), one.scope()), one.seal())
           || takeFromChild(sender, leg, Scopes.fromChild(context.config(), one.scope()));
     } else if (message instanceof Message.Echo(var asset)) {
       return suspense.takeEcho(sender.neighbour(), asset);

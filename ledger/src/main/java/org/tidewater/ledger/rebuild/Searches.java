@@ -2,7 +2,6 @@ package org.tidewater.ledger.rebuild;
 
 import static java.util.Objects.requireNonNull;
 
-import org.tidewater.protocol.value.Seal;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -36,6 +35,7 @@ import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -141,7 +141,8 @@ public final class Searches {
     LedgerName parent = requireNonNull(parentIn(leg.leg().tree()));
     sendIfOpen(
         parent,
-        leg.restated(Scopes.forParent(context.config(), scope), Seal.NONE, context.levels().with(parent)));
+        leg.restated(
+            Scopes.forParent(context.config(), scope), Seal.NONE, context.levels().with(parent)));
   }
 
   /** Its instruction has ended. */

@@ -2,10 +2,6 @@ package org.tidewater.ledger.suspense;
 
 import static java.util.Objects.requireNonNull;
 
-import org.tidewater.ledger.seal.HolderCode;
-import org.tidewater.ledger.seal.Seals;
-import org.tidewater.ledger.config.Role;
-import org.tidewater.protocol.value.Seal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -30,10 +26,12 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.seal.HolderCode;
+import org.tidewater.ledger.seal.Seals;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.suspense.Allocations.Allocated;
 import org.tidewater.ledger.table.CheckedNumber;
@@ -44,6 +42,7 @@ import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 

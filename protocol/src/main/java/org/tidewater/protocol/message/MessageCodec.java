@@ -1,6 +1,5 @@
 package org.tidewater.protocol.message;
 
-import org.tidewater.protocol.value.Seal;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.tidewater.protocol.message.Message.Claim;
@@ -30,6 +29,7 @@ import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Tree;

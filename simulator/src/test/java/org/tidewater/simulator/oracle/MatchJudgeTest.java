@@ -133,7 +133,8 @@ class MatchJudgeTest {
             SettlementDate.NONE,
             null);
     View denied = new View(new LedgerName("alice"), shown, false);
-    assertBroken(() -> MatchJudge.judgeCancelled(denied, List.of(purchase("bob", PRICE, Status.EXPIRED))));
+    assertBroken(
+        () -> MatchJudge.judgeCancelled(denied, List.of(purchase("bob", PRICE, Status.EXPIRED))));
     assertBroken(
         () -> MatchJudge.judgeCancelled(denied, List.of(purchase("bob", PRICE, Status.PENDING))));
   }
