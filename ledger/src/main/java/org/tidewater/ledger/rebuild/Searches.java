@@ -35,6 +35,7 @@ import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -140,7 +141,8 @@ public final class Searches {
     LedgerName parent = requireNonNull(parentIn(leg.leg().tree()));
     sendIfOpen(
         parent,
-        leg.restated(Scopes.forParent(context.config(), scope), context.levels().with(parent)));
+        leg.restated(
+            Scopes.forParent(context.config(), scope), Seal.NONE, context.levels().with(parent)));
   }
 
   /** Its instruction has ended. */
