@@ -270,7 +270,10 @@ public final class RaftGroup {
     // Over a slow link the invitation follows the entries, since their answer would come too late.
     boolean level =
         leading != null
-            && (soundings.isLate(peer) ? leading.follower(peer).next - 1 : leading.follower(peer).match) == log.lastIndex();
+            && (soundings.isLate(peer)
+                    ? leading.follower(peer).next - 1
+                    : leading.follower(peer).match)
+                == log.lastIndex();
     if (level) {
       context.peers().send(peer, new PeerMessage.Invitation(term(), byOperator));
     }

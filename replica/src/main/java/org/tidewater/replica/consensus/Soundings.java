@@ -82,8 +82,10 @@ final class Soundings {
           context
               .others()
               .filter(peer -> peer != from)
-              .forEach(peer -> context.peers().send(peer, new Sounding(term, Sounding.Step.CALL, nowMillis)));
-      case CALL -> context.peers().send(from, new Sounding(term, Sounding.Step.ECHO, sounding.millis()));
+              .forEach(peer ->
+                  context.peers().send(peer, new Sounding(term, Sounding.Step.CALL, nowMillis)));
+      case CALL ->
+          context.peers().send(from, new Sounding(term, Sounding.Step.ECHO, sounding.millis()));
       case ECHO -> {
         // The leader's trips wait for this disk, and an echo may not have.
         DiskHealth disk = context.store().health();
@@ -93,7 +95,9 @@ final class Soundings {
         }
       }
       case REPORT -> {
-        if (quicker == Vote.NOBODY && QUICKER * sounding.millis() <= lastTripMillis && isInDoubt(nowMillis)) {
+        if (quicker == Vote.NOBODY
+            && QUICKER * sounding.millis() <= lastTripMillis
+            && isInDoubt(nowMillis)) {
           quicker = from;
         }
       }

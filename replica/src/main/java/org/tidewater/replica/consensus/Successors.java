@@ -11,8 +11,8 @@ import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.wire.PeerMessage;
 
 /**
- * Finds a follower that would lead better than this replica. A leader whose disk or link is slow, whose
- * machine is robbed or full, or whose site is distant still sends heartbeats, so nobody would
+ * Finds a follower that would lead better than this replica. A leader whose disk or link is slow,
+ * whose machine is robbed or full, or whose site is distant still sends heartbeats, so nobody would
  * depose it, yet every commit waits for it. Nothing here bears on safety. See
  * journal/three-sites.md.
  */
@@ -130,8 +130,9 @@ final class Successors {
 
   /** Whether it is following, and would have no cause to hand over in its turn. */
   boolean isFit(int follower, long nowMillis) {
-    return !soundings.isLate(follower) && withQuickDisks(nowMillis)
-        .anyMatch(each -> each.replica == follower && each.stolenPercent < ROBBED_PERCENT);
+    return !soundings.isLate(follower)
+        && withQuickDisks(nowMillis)
+            .anyMatch(each -> each.replica == follower && each.stolenPercent < ROBBED_PERCENT);
   }
 
   /** A follower that would do better, or {@link Vote#NOBODY} if this leader stays. */

@@ -136,9 +136,7 @@ final class RunChoice {
       obstacle = end == Feed.Stage.TAKEN ? Obstacle.TAKEN_OVER : feed.obstacle();
       boolean isLate = obstacle == Obstacle.KEEPER_SILENT || obstacle == Obstacle.KEEPER_SLOW;
       boolean hurried =
-          resumes
-              ? end == Feed.Stage.SHUT || isLate
-              : mustTurn() && turnByMillis > nowMillis;
+          resumes ? end == Feed.Stage.SHUT || isLate : mustTurn() && turnByMillis > nowMillis;
       feedNotBeforeMillis = hurried ? 0 : nowMillis + RETRY_MILLIS;
       dropFeed(nowMillis);
       mayResume = resumes && end == Feed.Stage.FAILED;
@@ -147,8 +145,7 @@ final class RunChoice {
         takenOver.run();
       } else if (end == Feed.Stage.SHUT && resumes) {
         turnBy(nowMillis + Feed.PATIENCE_MILLIS);
-      } else if (resumes
-          || (end == Feed.Stage.FAILED && !isLate && hurried)) {
+      } else if (resumes || (end == Feed.Stage.FAILED && !isLate && hurried)) {
         turnBy(nowMillis);
       }
     }

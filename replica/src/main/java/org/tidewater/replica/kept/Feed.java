@@ -280,8 +280,12 @@ public final class Feed {
     if (isOver()) {
       return NEVER;
     }
-    dueMillis = Math.min(obstacle == Obstacle.KEEPER_SILENT ? NEVER : silentMillis(), nextSendMillis());
-    long due = obstacle == Obstacle.KEEPER_SILENT ? dueMillis : Math.min(dueMillis, arrears.dueMillis(nowMillis));
+    dueMillis =
+        Math.min(obstacle == Obstacle.KEEPER_SILENT ? NEVER : silentMillis(), nextSendMillis());
+    long due =
+        obstacle == Obstacle.KEEPER_SILENT
+            ? dueMillis
+            : Math.min(dueMillis, arrears.dueMillis(nowMillis));
     return stage == Stage.FEEDING ? Math.min(due, stepBase(nowMillis)) : due;
   }
 
@@ -430,7 +434,10 @@ public final class Feed {
 
   /** Whether a ledger that began to wait for this run would not wait long. */
   public boolean isLevel() {
-    return stage == Stage.FEEDING && base != null && obstacle == null && raft.last().index() - held <= LEVEL_ENTRIES;
+    return stage == Stage.FEEDING
+        && base != null
+        && obstacle == null
+        && raft.last().index() - held <= LEVEL_ENTRIES;
   }
 
   /** The latest time at which the run is known to have been open. */

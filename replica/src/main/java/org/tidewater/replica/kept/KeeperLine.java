@@ -55,7 +55,8 @@ public final class KeeperLine {
   private long timeOffsetMillis;
   private long timeFreshUntilMillis;
 
-  public KeeperLine(Route route, Sealer sealer, Rules rules, RandomGenerator random, BaseQuota bases) {
+  public KeeperLine(
+      Route route, Sealer sealer, Rules rules, RandomGenerator random, BaseQuota bases) {
     this.bases = bases;
     this.route = route;
     this.sealer = sealer;

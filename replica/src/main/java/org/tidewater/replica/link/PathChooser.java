@@ -63,7 +63,10 @@ final class PathChooser {
   boolean receive(Path path, int speaker, Probe probe, long nowMillis) {
     boolean direct = carrier.startsHere(path) && path.far() == speaker;
     // A direct path that is only slow answers too, and is no reason to leave a quicker detour.
-    boolean returns = direct && detour != null && nowMillis - calledMillis <= detourTripMillis + 2 * PATIENCE_MILLIS;
+    boolean returns =
+        direct
+            && detour != null
+            && nowMillis - calledMillis <= detourTripMillis + 2 * PATIENCE_MILLIS;
     boolean chosen = probe == Probe.ECHO && (searching || returns);
     if (probe == Probe.CALL) {
       carrier.send(path, Probe.ECHO);

@@ -123,7 +123,8 @@ final class PeerCodec {
         out.writeLong(m.wallMillis());
       }
       case PeerMessage.Doubt m -> out.writeByte(14).writeInt(m.term());
-      case PeerMessage.Sounding m -> out.writeByte(90).writeInt(m.term()).writeEnum(m.step()).writeLong(m.millis());
+      case PeerMessage.Sounding m ->
+          out.writeByte(90).writeInt(m.term()).writeEnum(m.step()).writeLong(m.millis());
       case PeerMessage.VoteRequest m -> {
         m.last().write(out.writeByte(4).writeBoolean(m.trial()).writeInt(m.term()));
         out.writeLong(m.sentMillis()).writeInt(m.tripMillis());
@@ -220,7 +221,9 @@ final class PeerCodec {
       case 13 ->
           new PeerMessage.Inward(LedgerName.read(in), in.readByte(), LinkCodec.readDetoured(in));
       case 14 -> new PeerMessage.Doubt(in.readInt());
-      case 90 -> new PeerMessage.Sounding(in.readInt(), in.readEnum(PeerMessage.Sounding.Step.values()), in.readLong());
+      case 90 ->
+          new PeerMessage.Sounding(
+              in.readInt(), in.readEnum(PeerMessage.Sounding.Step.values()), in.readLong());
       case 20 -> new PeerMessage.Invitation(in.readInt(), in.readBoolean());
       case 21 -> new PeerMessage.Gap(in.readInt());
       case 70 -> new PeerMessage.StopWanted(in.readLong());

@@ -81,7 +81,7 @@ class PacketCodecTest {
                 new PeerMessage.Appended(1, 2, echo, 5, 6, true, false, true, 7, 80),
                 new PeerMessage.Mismatch(1, 2, 5, echo, 6),
                 new PeerMessage.Sounding(3, PeerMessage.Sounding.Step.ECHO, 77),
- new PeerMessage.Doubt(2),
+                new PeerMessage.Doubt(2),
                 new PeerMessage.Invitation(3, true),
                 new PeerMessage.VoteRequest(true, 1, position, 2, 3),
                 new PeerMessage.VoteReply(false, 1, true, 2),

@@ -66,7 +66,8 @@ final class Scribe implements Closeable {
   private final HeldFiles held;
   private final Syncer syncer;
   private final ExecutorService syncers =
-      Executors.newFixedThreadPool(SYNCS_AT_ONCE, Thread.ofPlatform().name("scribe").daemon().factory());
+      Executors.newFixedThreadPool(
+          SYNCS_AT_ONCE, Thread.ofPlatform().name("scribe").daemon().factory());
   private final long mostUnwrittenBytes;
   private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicLong unwrittenBytes = new AtomicLong();
@@ -80,7 +81,12 @@ final class Scribe implements Closeable {
   private volatile boolean diskFull;
   private volatile boolean closing;
 
-  Scribe(Path folder, HeldFiles held, long mostUnwrittenBytes, Syncer syncer, Consumer<Throwable> onHalt)
+  Scribe(
+      Path folder,
+      HeldFiles held,
+      long mostUnwrittenBytes,
+      Syncer syncer,
+      Consumer<Throwable> onHalt)
       throws IOException {
     this.folder = folder;
     this.mostUnwrittenBytes = mostUnwrittenBytes;
@@ -194,7 +200,10 @@ final class Scribe implements Closeable {
     writeAll(counts);
     unwrittenBytes.addAndGet(-heapBytes);
     // What made a file needless is in its ledger's other files.
-    sync(unsynced.stream().filter(path -> syncing.contains(path) || syncing.contains(path.getParent())).toList());
+    sync(
+        unsynced.stream()
+            .filter(path -> syncing.contains(path) || syncing.contains(path.getParent()))
+            .toList());
     for (Task task : afterSync) {
       if (task instanceof Task.Fence fence) {
         fence.passed().complete(null);
@@ -222,10 +231,11 @@ final class Scribe implements Closeable {
   private void sync(List<Path> paths) throws IOException, InterruptedException {
     List<Future<Path>> syncs = new ArrayList<>();
     for (Path path : paths) {
-      syncs.add(syncers.submit(() -> {
-        syncer.sync(path);
-        return path;
-      }));
+      syncs.add(
+          syncers.submit(() -> {
+            syncer.sync(path);
+            return path;
+          }));
     }
     try {
       for (Future<Path> sync : syncs) {

@@ -121,7 +121,8 @@ final class HostProcess implements Clock, Network, Background, Observer {
     if (!alive || host == null || machine.isPaused()) {
       return;
     }
-    busyUntilMicros = timeline.micros() + Math.min(TURN_MICROS, machine.syncMicros()) + machine.extraTurnMicros();
+    busyUntilMicros =
+        timeline.micros() + Math.min(TURN_MICROS, machine.syncMicros()) + machine.extraTurnMicros();
     try {
       for (int left = inputs.size(); left > 0 && alive; left--) {
         inputs.remove().run();

@@ -104,7 +104,8 @@ public final class OneWayWire {
       if (queuedUntilMicros > departureMicros + LONGEST_QUEUE_MICROS) {
         return;
       }
-      leavesMicros = Math.max(leavesMicros, queuedUntilMicros) + packet.length * microsAKibibyte / 1_024;
+      leavesMicros =
+          Math.max(leavesMicros, queuedUntilMicros) + packet.length * microsAKibibyte / 1_024;
       queuedUntilMicros = leavesMicros;
     }
     long arrival = leavesMicros + extraMicros + latencyMicros + dice.between(0, jitterMicros);
