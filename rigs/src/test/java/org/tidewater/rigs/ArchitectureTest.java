@@ -36,6 +36,7 @@ import org.tidewater.ledger.agreement.AgreementRow;
 import org.tidewater.ledger.attempt.AttemptRow;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.context.Closures;
+import org.tidewater.ledger.instruction.Blocker;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.operate.Recovery;
@@ -289,6 +290,18 @@ class ArchitectureTest {
     onlyMayCall("attempt", "become", AttemptRow.Giving.class);
     onlyMayCall("attempt", "become", AttemptRow.Getting.class);
     onlyMayCall("naming", "become", AgreementRow.Pairing.class);
+  }
+
+  @Test
+  void eachBlockerIsNamedInOnePackageOnly() {
+    JavaClass blockers = PRODUCT.get(Blocker.class);
+    for (Blocker blocker : Blocker.values()) {
+      assertThat(blockers.getField(blocker.name()).getAccessesToSelf())
+          .map(JavaAccess::getOriginOwner)
+          .filteredOn(type -> !type.equals(blockers))
+          .map(JavaClass::getPackageName)
+          .satisfies(packages -> assertThat(Set.copyOf(packages)).as(blocker.name()).hasSize(1));
+    }
   }
 
   /** A record's own methods, and a restore, may too. */

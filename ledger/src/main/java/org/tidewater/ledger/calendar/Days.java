@@ -14,6 +14,7 @@ import org.tidewater.ledger.command.Schedule;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.fail.Fail;
+import org.tidewater.ledger.instruction.Blocker;
 import org.tidewater.ledger.instruction.DatedRow;
 import org.tidewater.ledger.instruction.EarlierVersions;
 import org.tidewater.ledger.instruction.InstructionRow;
@@ -41,7 +42,7 @@ public final class Days {
 
   /** When a row may settle. {@code dueDay} is as in {@link DatedRow}. */
   public record Window(int dueDay, long opensMillis, Deadline deadline) {
-    public boolean isOf(InstructionRow row) {
+    boolean isOf(InstructionRow row) {
       return dueDay == row.dueDay()
           && opensMillis == row.notBeforeMillis()
           && deadline.equals(row.deadline());
@@ -158,6 +159,30 @@ public final class Days {
     int day = agreed.date().isDay() ? (int) agreed.date().epochDay() : row.day();
     row.setDays(day, statesNone ? row.dueDay() : 0);
     row.setTimes(opensMillis(agreed.date()), agreed.deadline());
+  }
+
+  /** Sets or lifts the calendar's blockers. An attempt that has a lock keeps its hours. */
+  public void reviewBlockers(InstructionRow row) {
+    row.setBlocked(
+        Blocker.HOURS, row.day() != 0 && !row.hasLock() && row.isOpen() && !review(row).isOf(row));
+    row.setBlocked(Blocker.DATE, isEarly(row));
+  }
+
+  /**
+   * It has withdrawn its EXPECT, and stays blocked until that ends, even if its hours change back.
+   */
+  public void awaitNewHours(InstructionRow row) {
+    row.setBlocked(Blocker.HOURS, true);
+  }
+
+  /** For a row from a snapshot. A review would record its fails out of turn. */
+  public void restoreBlockers(InstructionRow row) {
+    row.setBlocked(Blocker.HOURS, row.phase() == Phase.CHANGING_DAY);
+    row.setBlocked(Blocker.DATE, isEarly(row));
+  }
+
+  public boolean isEarly(InstructionRow row) {
+    return context.nowMillis() < row.notBeforeMillis();
   }
 
   /**

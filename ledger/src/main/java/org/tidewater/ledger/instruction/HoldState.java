@@ -65,6 +65,17 @@ public record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cau
     return placedBy != null;
   }
 
+  /** Its bits of {@link Blocker}. */
+  int blockers() {
+    if (!isHeld()) {
+      return 0;
+    } else if (cause == Cause.REJECTED) {
+      return Blocker.REJECTED.bit();
+    }
+    return (outlastsAnApproval() ? Blocker.HOLD.bit() : 0)
+        | (awaitsApproval() ? Blocker.APPROVAL.bit() : 0);
+  }
+
   /** Gives {@code next} the new state, if a credential with this sub-tree may make the change. */
   public Result change(Control.Hold change, Subtree sender, Consumer<HoldState> next) {
     if (!change.held() && placedBy != null && !sender.covers(placedBy)) {

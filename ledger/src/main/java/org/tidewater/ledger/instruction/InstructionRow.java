@@ -60,7 +60,7 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
   private static final Field PRIORITY = LAYOUT.bits(4);
   private static final Field STEPS_UP = LAYOUT.bits(3);
   private static final Field DEADLINE = LAYOUT.moment();
-  private static final Field HELD = LAYOUT.flag();
+
   private static final Field WAS_HELD = LAYOUT.flag();
   private static final Field SHADOWED = LAYOUT.flag();
   private static final Field AMENDED = LAYOUT.flag();
@@ -69,6 +69,7 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
   private static final Field PREDATES_LOSS = LAYOUT.flag();
   private static final Field AWAITS_CLAIM = LAYOUT.flag();
   private static final Field INSTRUCTED_DEADLINE = LAYOUT.moment();
+  private static final Field BLOCKERS = LAYOUT.bits(16);
   private static final Field SCALED_FOR = LAYOUT.bits(31);
   private static final Field NUMBER = LAYOUT.word();
   private static final Field NOT_BEFORE = LAYOUT.word();
@@ -317,7 +318,37 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
 
   @Override
   public boolean isWilling() {
-    return isOpen() && phase() != Phase.CHANGING_DAY && !isHeld() && !awaitsMatch();
+    return isOpen() && (blockers() & Blocker.SILENCING) == 0;
+  }
+
+  public boolean isBlocked() {
+    return is(BLOCKERS);
+  }
+
+  /** Where its blockers have it wait, or null. */
+  public @Nullable Phase blockedPhase() {
+    return Blocker.phaseOfFirst(blockers());
+  }
+
+  /** Only for that blocker's owner. */
+  public void setBlocked(Blocker blocker, boolean isBlocked) {
+    setBlockers(blocker.bit(), isBlocked ? blocker.bit() : 0);
+  }
+
+  private void setBlockers(int owned, int raised) {
+    if ((blockers() & owned) != raised) {
+      set(BLOCKERS, (blockers() & ~owned) | raised);
+    }
+  }
+
+  private int blockers() {
+    return (int) get(BLOCKERS);
+  }
+
+  @Override
+  public void become(Pairing next) {
+    Party.super.become(next);
+    setBlocked(Blocker.UNMATCHED, awaitsMatch());
   }
 
   /** A guess is matched by settling. */
@@ -358,7 +389,7 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
   }
 
   public boolean isHeld() {
-    return is(HELD);
+    return (blockers() & Blocker.HOLDS) != 0;
   }
 
   public HoldState hold() {
@@ -366,7 +397,7 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
   }
 
   public void setHold(HoldState hold) {
-    set(HELD, hold.isHeld());
+    setBlockers(Blocker.HOLDS, hold.blockers());
     if (hold.isHeld() || hold.revision().number() != Revision.FIRST.number()) {
       set(WAS_HELD, true);
       replace(details().with(hold));

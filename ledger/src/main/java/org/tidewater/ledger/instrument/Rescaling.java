@@ -5,6 +5,7 @@ import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
+import org.tidewater.ledger.instruction.Blocker;
 import org.tidewater.ledger.instruction.Driver;
 import org.tidewater.ledger.instruction.Dues;
 import org.tidewater.ledger.instruction.InstructionRow;
@@ -64,14 +65,17 @@ public final class Rescaling {
         context.nowMillis(),
         slot -> {
           InstructionRow row = table.at(slot);
-          if (row.isOpen() && isAwaitedBy(row)) {
+          if (row.isOpen() && reviewBlocker(row)) {
             timers.set(row, context.nowMillis());
           }
         });
   }
 
-  /** A quantity that would pass 63 bits stays as it is. Nobody can hold so much. */
-  public boolean isAwaitedBy(InstructionRow row) {
+  /**
+   * Sets or lifts its blocker, and returns that. A quantity that would pass 63 bits stays as it is.
+   * Nobody can hold so much.
+   */
+  public boolean reviewBlocker(InstructionRow row) {
     int listed = context.rulebook().instruments().size();
     if (row.isScaledFor(listed)) {
       return false;
@@ -79,6 +83,7 @@ public final class Rescaling {
     boolean awaits =
         (isListedOtherwise(row, Direction.OUT) || isListedOtherwise(row, Direction.IN))
             && !asListed(row).equals(row.order());
+    row.setBlocked(Blocker.INSTRUMENT, awaits);
     if (!awaits) {
       row.noteScaledFor(listed);
     }
@@ -105,6 +110,7 @@ public final class Rescaling {
     }
     allocator.leave(row);
     dues.restate(row, () -> row.rescale(asListed(row), book));
+    row.setBlocked(Blocker.INSTRUMENT, false);
     if (row.isGuessing()) {
       row.guessUntil(0); // A rebuilt ledger would look for the guess of the new terms.
     }

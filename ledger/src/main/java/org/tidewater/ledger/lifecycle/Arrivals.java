@@ -23,6 +23,7 @@ import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.InstructionTable;
 import org.tidewater.ledger.instruction.InstructionTimers;
 import org.tidewater.ledger.instruction.Sweeps;
+import org.tidewater.ledger.instrument.Rescaling;
 import org.tidewater.ledger.liquidity.Allocator;
 import org.tidewater.ledger.matching.Matching;
 import org.tidewater.ledger.naming.Naming;
@@ -48,6 +49,7 @@ public final class Arrivals {
   private final Dues dues;
   private final Allocator allocator;
   private final Days days;
+  private final Rescaling rescaling;
   private final Naming naming;
   private final OldWork oldWork;
   private final Driver driver;
@@ -69,6 +71,7 @@ public final class Arrivals {
       Dues dues,
       Allocator allocator,
       Days days,
+      Rescaling rescaling,
       Naming naming,
       OldWork oldWork,
       Driver driver) {
@@ -82,6 +85,7 @@ public final class Arrivals {
     this.dues = dues;
     this.allocator = allocator;
     this.days = days;
+    this.rescaling = rescaling;
     this.naming = naming;
     this.oldWork = oldWork;
     this.driver = driver;
@@ -194,6 +198,8 @@ public final class Arrivals {
       table.enrol(row);
       timers.file(row);
       allocator.restored(row);
+      days.restoreBlockers(row);
+      rescaling.reviewBlocker(row);
     }
   }
 }

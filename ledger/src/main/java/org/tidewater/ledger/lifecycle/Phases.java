@@ -43,7 +43,7 @@ public record Phases(
     revocations.placeHolds(row);
 
     allocator.runTimer(row, row.phase() == Phase.ASKING);
-    if (rescaling.isAwaitedBy(row) && row.isOpen() && !row.hasLock()) {
+    if (rescaling.reviewBlocker(row) && row.isOpen() && !row.hasLock()) {
       rescaling.advance(row);
     }
     if (row.isGuessing() && row.isOpen() && !row.hasLock()) {
@@ -67,24 +67,19 @@ public record Phases(
     advance(row);
   }
 
-  /** The phase that a lock, its client or the clock puts it in, or else the one that it is in. */
+  /** The phase that a lock, a blocker or its end puts it in, or else the one that it is in. */
   private Phase imposed(InstructionRow row) {
+    days.reviewBlockers(row);
     if (row.hasLock()) {
       return Phase.LOCKED;
-    } else if (row.day() != 0 && row.isOpen() && !days.review(row).isOf(row)) {
-      return Phase.CHANGING_DAY;
-    } else if (!row.isOpen() || context.nowMillis() >= expiryMillis(row)) {
-      return Phase.ENDING;
-    } else if (row.awaitsMatch()) {
-      return Phase.UNMATCHED;
-    } else if (row.isHeld()) {
-      return Phase.HELD;
     }
-    return isEarly(row) ? Phase.SCHEDULED : row.phase();
-  }
-
-  private boolean isEarly(InstructionRow row) {
-    return context.nowMillis() < row.notBeforeMillis();
+    Phase blocked = row.blockedPhase();
+    // New hours may bring a later deadline.
+    if (blocked != Phase.CHANGING_DAY
+        && (!row.isOpen() || context.nowMillis() >= expiryMillis(row))) {
+      return Phase.ENDING;
+    }
+    return blocked != null ? blocked : row.phase();
   }
 
   /** The only way out of a phase, so a party is never left in the queue of an earlier one. */
@@ -101,7 +96,7 @@ public record Phases(
       case DUE -> due(row);
       case UNMATCHED -> row.awaitsMatch() ? unmatched(row) : Phase.DUE;
       case HELD -> row.isHeld() ? standBy(row, Timers.NEVER) : Phase.DUE;
-      case SCHEDULED -> isEarly(row) ? standBy(row, row.notBeforeMillis()) : Phase.DUE;
+      case SCHEDULED -> days.isEarly(row) ? standBy(row, row.notBeforeMillis()) : Phase.DUE;
       case SHORT -> waitWhile(row, row.claim() == Claim.WAITING);
       case PAUSED -> waitWhile(row, row.claim() == Claim.PAUSED);
       case STALLED, NO_ROOM, IN_CROWD, IN_LINE -> waitWhile(row, true);
@@ -143,6 +138,9 @@ public record Phases(
   }
 
   private Phase begin(InstructionRow row) {
+    if (row.isBlocked()) {
+      throw new IllegalStateException("a blocked instruction starts no attempt");
+    }
     return attempts.begin(row) ? Phase.LOCKED : Phase.ASKING;
   }
 
@@ -174,12 +172,13 @@ public record Phases(
     attempts.withdrawUnlessItLapses(row);
     if (row.getting() == Getting.EXPECTING && context.nowMillis() < untilMillis) {
       timers.set(row, untilMillis);
+      days.awaitNewHours(row);
       return Phase.CHANGING_DAY;
     }
     gate.answered(row);
     next.giveTo(row);
     row.setBackoff(0, 0);
-    if (row.isGuessing() && isEarly(row)) {
+    if (row.isGuessing() && days.isEarly(row)) {
       naming.stopGuessing(row);
     }
     Phase imposed = imposed(row);

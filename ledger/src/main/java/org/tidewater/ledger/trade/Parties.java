@@ -203,8 +203,8 @@ public final class Parties {
     precautions = new Precautions(context, archive, credentials, allocator, lostWork);
     arrivals =
         new Arrivals(
-            context, book, archive, table, timers, sweeps, footprint, dues, allocator, days, naming,
-            lostWork, driver);
+            context, book, archive, table, timers, sweeps, footprint, dues, allocator, days,
+            rescaling, naming, lostWork, driver);
     Departures departures =
         new Departures(
             context,
