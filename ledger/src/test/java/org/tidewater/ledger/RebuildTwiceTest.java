@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
@@ -44,16 +43,14 @@ class RebuildTwiceTest extends RebuildFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "second-loss-suspends-the-receiver",
-      withExceptions = AssertionError.class)
   void aReceiverGoesOnThoughItsPayerIsLostAgainToo() {
     loseATradeWithBothRoots("bank");
 
     rebuildTogether(List.of("C", "bank2", "beta"));
 
     assertThat(net.ledgers.get("C").health(net.nowMillis).alarms())
-        .doesNotContainKey(Alarm.CHILD_DIFFERS);
+        .doesNotContainKeys(Alarm.CHILD_DIFFERS, Alarm.NEIGHBOUR_MISBEHAVED);
+    assertThat(omnibus("C", "bank1", EURO)).isEqualTo(1_400L);
   }
 
   private void loseATradeWithBothRoots(String hub) {

@@ -9,6 +9,7 @@ import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
@@ -37,9 +38,15 @@ public record Settlement(Attempt attempt, Secret secret, Kind kind, Direction di
   }
 
   /** For a neighbour that speaks this level. The scope is as the link's upper end sees it. */
-  public Message.Restated restated(@Nullable Scope scope, int level) {
+  public Message.Restated restated(@Nullable Scope scope, Seal seal, int level) {
     return new Message.Restated(
-        attempt, secret, kind, direction, leg, level < Dialect.PRIVATE_LEVEL ? null : scope);
+        attempt,
+        secret,
+        kind,
+        direction,
+        leg,
+        level < Dialect.PRIVATE_LEVEL ? null : scope,
+        level < Dialect.THIRD_LEVEL ? Seal.NONE : seal);
   }
 
   public void write(ByteWriter out) {
