@@ -50,6 +50,7 @@ Every start could ask the keeper instead. But a ledger that had lost its keeper 
 - A position alone can match by chance, since old disks use their terms again. We added the log's time, which [was not enough](bugs/same-term-passes-bookmark.md). A bookmark now names its history by a random number.
 - At first only the parent's leader held a bookmark. A tester [lost work](bugs/parents-leader-forgets-bookmark.md) by crashing that one process, [in two ways](bugs/covered-without-referee-loses-moves.md).
 - Telling the followers was not enough either. The leader must [wait for them](bugs/cut-off-leader-takes-bookmarks.md), and the next one must [ask them](bugs/parent-failover-forgets-bookmark.md).
+- A replica that had restarted counted towards that majority only after 2 s under a leader. A failover in that time waited a full second for the dead leader, and children held their clients for 500 ms. It now asks its leader for the bookmarks, which takes one round trip.
 - The first model let every party come and go and the ledger restart for ever, and passed 25 million states. One restart shows all four faults, and the whole search has 2.3 million.
 
 ## What no rule can notice

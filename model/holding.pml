@@ -1,7 +1,7 @@
 /*
  * How a parent's three replicas hold a child's bookmark, which bookmark.pml takes as one step.
- * Bookmarks count up. Any message may be lost, and a deposed leader may go on. One replica may
- * restart, and so forget what it held.
+ * Bookmarks count up. Any message may be lost, and a deposed leader may go on. One replica at
+ * a time may restart, and so forget what it held until a leader reminds it.
  */
 #include "faults.pml"
 
@@ -9,6 +9,7 @@
 #define MAJORITY_HOLDS 1 /* a leader answers only once a follower of its term holds the answer */
 #define RECALL         2 /* a new leader first gathers what a majority hold */
 #define RESTART_FORGETS 3 /* a replica that has restarted does not count towards that majority */
+#define LEADER_REMINDS 4 /* it counts again once a leader of its term, whose recall is over, has told it all */
 
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -44,6 +45,8 @@ inline answer() {
        held[me] = most(held[me], held[r]); recalled[me] = true } \
   :: d_step { leads[me] && !recalled[me] && follows(r) && follows(third(r)) -> \
        held[me] = most(held[0], most(held[1], held[2])); recalled[me] = true } \
+  :: d_step { forgot[me] && follows(r) && (leads[r] && recalled[r] || !with(LEADER_REMINDS)) -> \
+       printf("> %d is reminded by %d\n", me, r); held[me] = most(held[me], held[r]); forgot[me] = false } \
   :: atomic { ready && follows(r) -> held[me] = 4 * term[me] + held[me] % 4; held[r] = held[me]; \
        if :: answer() :: true fi }
 
@@ -53,6 +56,7 @@ active [3] proctype Replica() {
   :: d_step { ready && placed < MOST -> placed++; held[me] = 4 * term[me] + placed }
   :: d_step { ready && !with(MAJORITY_HOLDS) -> answer() }
   :: d_step { !forgot[0] && !forgot[1] && !forgot[2] ->
-       printf("> %d restarts\n", me); forgot[me] = true; held[me] = 0; leads[me] = false }
+       printf("> %d restarts\n", me); forgot[me] = true; held[me] = 0; leads[me] = false;
+       term[me] = newest } /* It rejoins at the latest term that a peer has. */
   od
 }

@@ -16,7 +16,9 @@ It cannot prove from its own disk that the disk is not an old copy, and one othe
 
 At a covered ledger, [the keeper](../keeper.md) stands in for the silent replica. The two close its run and take a turn at the referee, so nothing can have left the ledger without them.
 
-The cash root has no referee, and an uncovered ledger no run. There no fix is possible while a replica may return with an old disk. Call the survivor L, the one that restarts F, and the silent one X.
+If the two saw the third's connection close, they [make a pact](../pact.md), and need no keeper.
+
+The cash root has no referee, and an uncovered ledger no run. If the third has only fallen silent there, no fix is possible while the follower stays free to go on with it, and while a replica may return with an old disk. Call the survivor L, the one that restarts F, and the silent one X.
 
 1. X dies. F stops, and starts again on its own disk.
 2. L is cut off at the moment when F stopped in the first history. F and X elect X, and acknowledge a write. X dies, and F starts on a copy of its disk from that moment.
@@ -27,4 +29,4 @@ A record outside the data directory, such as [the one in `known/`](old-directori
 
 ## Test
 
-`ComebackTest.twoOfThreeGoOnAfterOneOfThemRestarts`. `KnownIssuesTest.twoOfThreeServeAfterOneOfThemRestarts`, in `replica`, has no keeper, and is expected to fail.
+`PactTest` and `ComebackTest.twoOfThreeGoOnAfterOneOfThemRestarts`. `KnownIssuesTest.twoOfThreeServeAfterOneOfThemRestarts`, in `replica`, has no keeper and a third that is only silent, and is expected to fail.

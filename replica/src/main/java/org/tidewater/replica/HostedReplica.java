@@ -267,6 +267,8 @@ final class HostedReplica {
           PeerMessage.Cleared _,
           PeerMessage.Bookmarked _,
           PeerMessage.Recall _,
+          PeerMessage.Reminded _,
+          PeerMessage.Terms _,
           PeerMessage.Digest _,
           PeerMessage.CopyRequest _,
           PeerMessage.CopyPart _,

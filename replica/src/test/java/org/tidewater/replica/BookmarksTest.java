@@ -320,6 +320,32 @@ class BookmarksTest extends KeptNetwork {
   }
 
   @Test
+  void aFollowerThatHasJustRestartedIsToldOfThemAndHoldsUpNoFailover() {
+    Runnable rollBack = snapshot(SELLER);
+    Machine leader = rig.leader(CSD);
+    Machine restarted = rig.followers(CSD).getFirst();
+    Machine unaware = rig.followers(CSD).getLast();
+    rig.drop = frame -> frame.to().equals(unaware) && frame.is(PeerMessage.Bookmarked.class);
+    open(SELLER, "confirmed");
+    rig.group(SELLER).forEach(Machine::kill);
+    restarted.restartWith(restarted.disk);
+    rig.runUntil(() -> restarted.status().isCaughtUp());
+    rig.run(10);
+    leader.kill();
+    rig.drop = _ -> false;
+
+    rig.runUntil(() -> rig.findLeader(CSD) != null);
+    long electedMillis = rig.nowMillis;
+    rig.run(500);
+
+    assertThat(rig.sentSince(electedMillis))
+        .anyMatch(sent -> sent.from().ledger().equals(CSD) && sent.is(PeerMessage.Bookmarked.class));
+    emptyKeeper();
+    rollBack.run();
+    assertHalts(SELLER);
+  }
+
+  @Test
   void aBookmarkOutlivesTheLeaderThatTookIt() {
     Runnable rollBack = snapshot(SELLER);
     open(SELLER, "confirmed");

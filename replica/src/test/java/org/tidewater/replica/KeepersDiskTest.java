@@ -51,6 +51,21 @@ class KeepersDiskTest extends KeptNetwork {
   }
 
   @Test
+  void soIsOneWhoseSlowSyncsEachReleaseManyAnswers() {
+    keeper.vault.heldBack = new ArrayList<>();
+    for (int write = 0; write < 200; write++) {
+      rig.leader(SELLER).replica().submit(List.of(Orders.open("slow" + write)), _ -> {});
+      rig.run(10);
+      if (write % 18 == 0) {
+        keeper.vault.heldBack.forEach(Runnable::run);
+        keeper.vault.heldBack.clear();
+      }
+    }
+
+    assertThat(status(SELLER).state()).isEqualTo(State.UNCOVERED);
+  }
+
+  @Test
   void aRunThatIsSlowToOpenIsNotReplacedByAnother() {
     keeper.kill();
     open(SELLER, "uncovered");

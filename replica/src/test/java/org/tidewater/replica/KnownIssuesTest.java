@@ -10,6 +10,7 @@ import org.tidewater.replica.answer.Answer;
 
 /** Each shows one of the known issues. Its name is that of its file in the journal. */
 class KnownIssuesTest {
+  /** The rig closes no connection, so the dead replica is only silent. See {@link PactTest}. */
   @Test
   @ExpectedToFail(value = "restart-stops-ledger", withExceptions = AssertionError.class)
   void twoOfThreeServeAfterOneOfThemRestarts() {

@@ -37,7 +37,7 @@ public final class Remedies {
   /** For a replica that was serving, and has lost its majority. */
   public static String ofNoLeader(String ledger) {
     return ("has no leader. If another replica has none either, start those that are down. One that"
-            + " has restarted waits for all the others, so if one is gone, run %s for the one that"
+            + " has restarted may wait for all the others, so if one is gone, run %s for the one that"
             + " has restarted")
         .formatted(vouch(ledger, "N"));
   }

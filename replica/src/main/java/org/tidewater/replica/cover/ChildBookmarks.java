@@ -106,6 +106,8 @@ public final class ChildBookmarks {
       count(peer, holds.child(), holds.number());
     } else if (recall != null && answer instanceof PeerMessage.Recalled recalled) {
       recall.receive(peer, recalled);
+    } else if (recall == null && answer instanceof PeerMessage.Forgotten) {
+      held.remind(peer);
     }
   }
 
@@ -123,6 +125,7 @@ public final class ChildBookmarks {
   /** What it has gathered may be in no other memory, so it is logged at once. */
   private void endRecall(long nowMillis) {
     recall = null;
+    held.endRecall();
     for (HeldBookmark one : held.recalled().held()) {
       if (!held.of(one.child()).equals(held.loggedOf(one.child()))) {
         unlogged.put(one.child(), nowMillis - SILENCE_MILLIS);

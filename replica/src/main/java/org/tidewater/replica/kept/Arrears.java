@@ -46,7 +46,8 @@ final class Arrears {
   /** Returns for how long the ledger has been waiting, or had been. */
   long answered(long heldIndex, long answeredRound, long nowMillis) {
     long waitedMillis = Math.max(0, nowMillis - sinceMillis);
-    if (heldIndex >= index && answeredRound >= round) {
+    // One sync may release many answers, and only one of them ends the wait.
+    if (sinceMillis != NEVER && heldIndex >= index && answeredRound >= round) {
       millis = Math.max(0, millis - ALLOWANCE_MILLIS - distanceMillis);
       sinceMillis = NEVER;
       lookedMillis = NEVER;
@@ -54,12 +55,14 @@ final class Arrears {
     return waitedMillis;
   }
 
-  /** A keeper that the ledger does not rely on is level again at its first prompt answer. */
+  /** A keeper that the ledger does not rely on is level again once it owes nothing. */
   void look(long appliedIndex, boolean isReliedOn, long nowMillis) {
     if (sinceMillis != NEVER && appliedIndex >= index) {
       millis += Math.clamp(nowMillis - lookedMillis, 0, 2 * LOOK_MILLIS);
       millis = isReliedOn ? millis : Math.min(millis, LEVEL_MILLIS + ALLOWANCE_MILLIS);
       lookedMillis = nowMillis;
+    } else if (sinceMillis == NEVER && !isReliedOn) {
+      millis = Math.min(millis, LEVEL_MILLIS);
     }
   }
 

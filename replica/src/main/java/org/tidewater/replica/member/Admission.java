@@ -16,6 +16,8 @@ import org.tidewater.replica.kept.KeeperLine;
 import org.tidewater.replica.log.Loss;
 import org.tidewater.replica.log.Losses;
 import org.tidewater.replica.member.FitnessMachine.Event;
+import org.tidewater.replica.port.Observer;
+import org.tidewater.replica.rejoin.Pact;
 import org.tidewater.replica.rejoin.Rejoin;
 import org.tidewater.replica.rejoin.Sessions;
 import org.tidewater.replica.rejoin.TermSkip;
@@ -41,16 +43,19 @@ public final class Admission {
   private final AppliedLog log;
   private final CrossCheck crossCheck;
   private final Departure departure;
+  private final Observer observer;
   private final int preferredLeader;
   private final int headStartMillis;
   private final Sessions sessions;
   private final Rejoin rejoin;
+  private final Pact pact;
   private final @Nullable Comeback comeback;
   private final FitnessMachine fitness;
   private final Start start;
 
   private long standsFromMillis;
   private long nextProbeMillis;
+  private boolean stuck;
 
   Admission(
       MemberParts parts,
@@ -63,6 +68,7 @@ public final class Admission {
     this.log = parts.log();
     this.crossCheck = parts.crossCheck();
     this.departure = departure;
+    this.observer = parts.observer();
     this.preferredLeader = preferredLeader;
 
     KeeperLine keeper = parts.keeper();
@@ -71,6 +77,7 @@ public final class Admission {
         new Sessions(context.self(), route, context.clock(), context.random(), new Greetings());
     var skip = new TermSkip(context.clock(), context.random());
     rejoin = new Rejoin(context.size(), skip);
+    pact = new Pact(context.self(), context.size(), sessions, context.random());
     boolean unbroken = host.arrival().unbroken().contains(context.ledger()) && !store.isDoubted();
     headStartMillis = unbroken ? SHORT_HEAD_START_MILLIS : HEAD_START_MILLIS;
     if (unbroken) {
@@ -96,6 +103,10 @@ public final class Admission {
     return rejoin;
   }
 
+  Pact pact() {
+    return pact;
+  }
+
   FitnessMachine fitness() {
     return fitness;
   }
@@ -103,6 +114,9 @@ public final class Admission {
   /** Returns when more is due. */
   long endTurn(long nowMillis) {
     long due = comeback != null && mayLoad() ? comeback.step(nowMillis) : Long.MAX_VALUE;
+    reviewPact();
+    due = Math.min(due, pact.step(nowMillis));
+    warnIfStuck(nowMillis);
     if (!rejoin.isVoting()) {
       if (nowMillis >= nextProbeMillis) {
         nextProbeMillis = nowMillis + PROBE_MILLIS;
@@ -111,6 +125,21 @@ public final class Admission {
       due = Math.min(due, nextProbeMillis);
     }
     return nowMillis < standsFromMillis ? Math.min(due, standsFromMillis) : due;
+  }
+
+  private void reviewPact() {
+    pact.review(rejoin.isVoting(), raft().last(), raft().term());
+  }
+
+  private void warnIfStuck(long nowMillis) {
+    boolean wasStuck = stuck;
+    stuck = pact.isStuck(nowMillis);
+    if (stuck && !wasStuck) {
+      observer.warn(
+          ("%s: went on with one replica while the third was down, and that one is now silent. Start it. If it is gone,"
+                  + " run 'tidewater vouch --ledger %s --replica %d --disk-is-current'")
+              .formatted(context.ledger(), context.ledger(), context.self()));
+    }
   }
 
   boolean mayStand(long nowMillis) {
@@ -155,6 +184,7 @@ public final class Admission {
 
   public void replaced(int peer) {
     rejoin.discard(peer);
+    pact.replaced(peer);
   }
 
   private void goOnByOperatorsWord() {
@@ -181,6 +211,9 @@ public final class Admission {
 
   /** Returns false if the disk is known to be damaged, old or empty. */
   boolean vouch() {
+    if (pact.breakOff(now())) {
+      observer.warn(context.ledger() + ": an operator has vouched for this disk");
+    }
     if (rejoin.isVoting()) {
       return true;
     } else if (!start.vouch()) {
@@ -230,7 +263,7 @@ public final class Admission {
   private Evidence.Own own(boolean firstStart) {
     boolean hasReferee = log.ledger().recovery().protection().referee() != null;
     return new Evidence.Own(
-        standing(), context.store().isDoubted(), firstStart, hasReferee, log.ledger().nowMillis());
+ context.self(),        standing(), context.store().isDoubted(), firstStart, hasReferee, log.ledger().nowMillis());
   }
 
   ReplicaStanding standing() {
@@ -247,7 +280,9 @@ public final class Admission {
         context.store().timeMillis(),
         log.runAtEnd(),
         savedAndUnanswered(),
-        log.halt());
+        log.halt(),
+        pact.heldPeer(),
+        rejoin.hasStoodIn());
   }
 
   private RaftGroup raft() {
@@ -261,6 +296,7 @@ public final class Admission {
   private final class Greetings implements Sessions.Listener {
     @Override
     public ReplicaStanding standing() {
+      reviewPact();
       return Admission.this.standing();
     }
 
@@ -268,6 +304,7 @@ public final class Admission {
     public void restarted(int peer, ReplicaStanding standing) {
       raft().forget(peer, standing.last().index());
       crossCheck.restarted(peer, standing.last().index());
+      pact.restarted(peer);
     }
 
     @Override
@@ -279,6 +316,10 @@ public final class Admission {
     public void answered(int peer, int round, ReplicaStanding standing) {
       context.store().save(context.store().losses().withThoseOf(standing.losses()));
       rejoin.report(peer, round, standing, now());
+      if (!rejoin.heardEnough()) {
+        pact.inherit(peer, standing, rejoin::hasHeard);
+      }
+      pact.giveWay(peer, standing, raft().term());
       raft().clock().reportSaved(peer, standing.savedMillis());
       raft().locate(peer);
       crossCheck.reportSoon();

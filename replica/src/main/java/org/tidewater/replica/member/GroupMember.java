@@ -25,6 +25,7 @@ import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.port.Ports;
 import org.tidewater.replica.port.Sealer;
 import org.tidewater.replica.rejoin.Fork;
+import org.tidewater.replica.rejoin.Pact;
 import org.tidewater.replica.rejoin.Sessions;
 import org.tidewater.replica.store.ReplicaStore;
 import org.tidewater.replica.wire.Frame;
@@ -50,6 +51,7 @@ public final class GroupMember {
   private final Observer observer;
   private final RaftContext context;
   private final Sessions sessions;
+  private final Pact pact;
   private final CrossCheck crossCheck;
   private final AppliedLog log;
   private final Confirmation confirmation;
@@ -115,6 +117,7 @@ public final class GroupMember {
     var parts = new MemberParts(context, log, crossCheck, keeper, observer, this::diverge, wake);
     admission = new Admission(parts, host, config.preferredLeader(), route, departure, neighbours);
     sessions = admission.sessions();
+    pact = admission.pact();
     fitness = admission.fitness();
     catchUp = new CatchUp(parts, admission, confirmation);
     copies = catchUp.copies();
@@ -123,13 +126,18 @@ public final class GroupMember {
 
   public void receive(int peer, Frame.Hello hello) {
     if (!isDiverged()) {
+      pact.heard(peer, now());
       sessions.receive(peer, hello);
       admission.review();
     }
   }
 
   public boolean admits(int peer, Frame.Peer frame) {
-    return !isDiverged() && !departure.isLeftBehind() && sessions.admits(peer, frame);
+    if (isDiverged() || departure.isLeftBehind() || !sessions.admits(peer, frame)) {
+      return false;
+    }
+    pact.heard(peer, now());
+    return !pact.shuns(peer) || frame.message() instanceof PeerMessage.Terms;
   }
 
   /** Takes any message but a call on the leader, its answer, or a detoured frame. */
@@ -141,6 +149,8 @@ public final class GroupMember {
       case PeerMessage.Bookmarked news when admission.rejoin().isVoting() ->
           childBookmarks.receive(peer, news);
       case PeerMessage.Recall recall -> childBookmarks.receive(peer, recall);
+      case PeerMessage.Reminded all when fitness.isRunning() -> childBookmarks.receive(all);
+      case PeerMessage.Terms terms -> pact.receive(peer, terms);
       case PeerMessage.Cleared news -> gate.receive(peer, news);
       case PeerMessage.Digest report -> {
         crossCheck.receive(peer, report);
@@ -218,7 +228,7 @@ public final class GroupMember {
   }
 
   public void send(int peer, PeerMessage message) {
-    if (!isDiverged()) {
+    if (!isDiverged() && !pact.shuns(peer)) {
       sessions.send(peer, message);
     }
   }
@@ -314,6 +324,9 @@ public final class GroupMember {
 
   /** A peer's connection has closed, as it does at once when its process ends. */
   public void lost(int peer) {
+    if (peer != context.self()) {
+      pact.lost(peer);
+    }
     if (fitness.isRunning() && peer != context.self() && raft().leader() == peer) {
       raft().giveUpOnLeader();
     }

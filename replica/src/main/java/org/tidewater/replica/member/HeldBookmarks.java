@@ -17,15 +17,12 @@ public final class HeldBookmarks {
    */
   public static final int RECALL_MILLIS = 1_000;
 
-  /** By then a leader has logged or replaced every bookmark that was held before. */
-  private static final int TURNOVER_MILLIS = 2 * RECALL_MILLIS;
-
-  private static final long NEVER = Long.MAX_VALUE;
+  private static final int RETRY_MILLIS = 50;
 
   private final RaftContext context;
   private final AppliedLog log;
   private final Map<LedgerName, HeldBookmark> latest = new LinkedHashMap<>();
-  private long ledSinceMillis = NEVER;
+  private long askMillis;
   private boolean whole;
 
   HeldBookmarks(RaftContext context, AppliedLog log) {
@@ -59,8 +56,26 @@ public final class HeldBookmarks {
 
   /** {@code leader} is the ready one, or nobody. */
   void step(long nowMillis, int leader) {
-    whole |= ledSinceMillis <= nowMillis - TURNOVER_MILLIS;
-    ledSinceMillis = leader == Vote.NOBODY ? NEVER : Math.min(ledSinceMillis, nowMillis);
+    if (!whole && leader != Vote.NOBODY && leader != context.self() && nowMillis >= askMillis) {
+      askMillis = nowMillis + RETRY_MILLIS;
+      context.peers().send(leader, new PeerMessage.Forgotten(log.raft().term()));
+    }
+  }
+
+  /** At a leader whose recall is over, and which so has every one that was ever answered for. */
+  public void remind(int peer) {
+    context.peers().send(peer, new PeerMessage.Reminded(log.raft().term(), recalled().held()));
+  }
+
+  public void endRecall() {
+    whole = true;
+  }
+
+  void receive(PeerMessage.Reminded all) {
+    if (all.term() == log.raft().term()) {
+      all.held().forEach(this::hold);
+      whole = true;
+    }
   }
 
   public Bookmark of(LedgerName child) {

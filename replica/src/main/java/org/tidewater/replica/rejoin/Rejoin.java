@@ -38,6 +38,7 @@ public final class Rejoin {
   private Position deadEnd = Position.START;
   private int highestTerm;
   private boolean voting;
+  private boolean stoodIn;
   private long firstReportMillis = Long.MAX_VALUE;
 
   public Rejoin(int size, IntUnaryOperator skip) {
@@ -82,6 +83,7 @@ public final class Rejoin {
     if (goal == null || evidence.vouched()) {
       skipTermsIfUnsure(basis, evidence);
     }
+    stoodIn |= basis == Verdict.Join.BY_RUN || basis == Verdict.Join.VOUCHED_FOR_PEERS;
     // One that has a goal already is vouched for because the peer that could bring it there is
     // gone.
     voting |= basis == Verdict.Join.VOUCHED_FOR_PEERS || (evidence.vouched() && goal != null);
@@ -147,6 +149,14 @@ public final class Rejoin {
 
   private ReplicaStanding weighed(Report report) {
     return isSetAside(report) ? report.standing().emptied() : report.standing();
+  }
+
+  public boolean hasHeard(int peer) {
+    return reports.containsKey(peer);
+  }
+
+  public boolean hasStoodIn() {
+    return stoodIn;
   }
 
   public boolean heardEnough() {

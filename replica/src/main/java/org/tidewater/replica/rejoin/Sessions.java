@@ -123,7 +123,7 @@ public final class Sessions implements PeerSender {
     return IntStream.range(0, sessions.size()).filter(peer -> peer != self);
   }
 
-  private void greet(int peer) {
+  void greet(int peer) {
     Session session = sessions.get(peer);
     long now = clock.monotonicMillis();
     if (now >= session.nextGreetingMillis) {

@@ -21,6 +21,7 @@ public record Evidence(Own own, Peers peers, Keeper keeper, boolean vouched) {
    * @param millis the log's time in its books
    */
   public record Own(
+      int replica,
       ReplicaStanding standing,
       boolean damaged,
       boolean firstStart,
@@ -130,6 +131,11 @@ public record Evidence(Own own, Peers peers, Keeper keeper, boolean vouched) {
   /** Each of them has passed this rule, and any majority that held an entry includes one. */
   boolean isMajorityVoting() {
     return isMajority(peers.heard().stream().filter(ReplicaStanding::voting));
+  }
+
+  /** A peer holds this replica's pledge, and so has all that it can have acknowledged. */
+  boolean isPledgeHeld() {
+    return peers.heard().stream().anyMatch(peer -> peer.pledgeOf() == own.replica()) && !lacksMarkedWork();
   }
 
   /** They may have been the only ones to hold an entry. */

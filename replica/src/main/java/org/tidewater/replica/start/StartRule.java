@@ -34,7 +34,7 @@ public final class StartRule {
     } else if (evidence.isMajorityVoting()) {
       return Join.BY_WORKING_MAJORITY;
     } else if (!evidence.areAllHeard()) {
-      return mayRunStandIn(evidence) ? withSilentPeers(evidence) : new Verdict.AwaitPeers();
+      return withoutSomePeers(evidence);
     } else if (evidence.best().restored()) {
       return Join.BY_RESTORE;
     }
@@ -68,6 +68,34 @@ public final class StartRule {
       return new Verdict.Refuse("this disk is empty");
     }
     return evidence.areAllHeard() ? Join.VOUCHED_FOR_KEEPER : Join.VOUCHED_FOR_PEERS;
+  }
+
+  private static Verdict withoutSomePeers(Evidence evidence) {
+    if (evidence.isPledgeHeld() && !mayPactBeOverruled(evidence)) {
+      return Join.BY_WORKING_MAJORITY;
+    } else if (mayRunStandIn(evidence)) {
+      return withSilentPeers(evidence);
+    }
+    return evidence.isPledgeHeld() ? new Verdict.AwaitKeeper(null) : new Verdict.AwaitPeers();
+  }
+
+  /**
+   * The run may have stood in for the pledge's holder, at a start that it never heard of. That
+   * closed the run. If the keeper cannot say, the referee refuses these books their next turn.
+   */
+  private static boolean mayPactBeOverruled(Evidence evidence) {
+    CoverTag cover = evidence.best().run();
+    if (cover.equals(CoverTag.NONE) || !evidence.own().hasReferee()) {
+      return false;
+    }
+    return switch (evidence.keeper()) {
+      case Keeper.Absent _, Keeper.Silent _ -> false;
+      case Keeper.Awaited _ -> true;
+      case Keeper.Heard keeper -> {
+        KeptRun run = keeper.holdings().find(cover);
+        yield run == null ? keeper.holdings().named() != null : run.status() == Status.CLOSED;
+      }
+    };
   }
 
   /** If anything shows a disk to be old, a silent peer may have the one copy of an entry. */

@@ -30,6 +30,7 @@ public sealed interface Verdict {
 
   /** Takes part, and votes once its log is as far on as its peers' are now. */
   enum Join implements Verdict {
+    /** Most of its peers vote, or the one that holds its pledge does. */
     BY_WORKING_MAJORITY,
     /** Every peer has answered, and nothing shows that the best log lacks more than is saved. */
     BY_ALL_DISKS,

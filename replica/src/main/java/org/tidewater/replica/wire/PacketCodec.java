@@ -10,6 +10,7 @@ import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.log.Losses;
 import org.tidewater.replica.log.Position;
+import org.tidewater.replica.log.Vote;
 
 /** A packet is a version and then envelopes, to its end. */
 public final class PacketCodec {
@@ -71,8 +72,9 @@ public final class PacketCodec {
   private static Frame read(ByteReader in) {
     int tag = in.readByte();
     return switch (tag) {
-      case 1 -> readHello(in, false);
-      case 10 -> readHello(in, true);
+      case 1 -> readHello(in, false, false);
+      case 10 -> readHello(in, true, false);
+      case 90 -> readHello(in, true, true);
       case 2 -> new Frame.Peer(in.readInt(), PeerCodec.read(in));
       case 9 -> KeeperCodec.read(in);
       case 8 -> LinkCodec.readDetoured(in);
@@ -80,11 +82,12 @@ public final class PacketCodec {
     };
   }
 
-  /** Only a replica that has something to put there sends the long form. */
+  /** Only a replica that has something to put there sends a longer form. */
   private static void writeHello(Frame.Hello hello, ByteWriter out) {
     ReplicaStanding standing = hello.standing();
-    boolean isLong = !standing.losses().equals(Losses.NONE) || standing.halt() != null;
-    hello.epoch().write(out.writeByte(isLong ? 10 : 1));
+    boolean isOfPact = standing.pledgeOf() != Vote.NOBODY || standing.stoodIn();
+    boolean isLong = isOfPact || !standing.losses().equals(Losses.NONE) || standing.halt() != null;
+    hello.epoch().write(out.writeByte(isOfPact ? 90 : isLong ? 10 : 1));
     hello.answering().write(out);
     out.writeInt(hello.token()).writeBoolean(hello.wantsReply());
     standing.last().write(out.writeInt(standing.term()));
@@ -103,9 +106,12 @@ public final class PacketCodec {
             out.writeLong(halt.millis());
           });
     }
+    if (isOfPact) {
+      out.writeInt(standing.pledgeOf()).writeBoolean(standing.stoodIn());
+    }
   }
 
-  private static Frame.Hello readHello(ByteReader in, boolean isLong) {
+  private static Frame.Hello readHello(ByteReader in, boolean isLong, boolean isOfPact) {
     return new Frame.Hello(
         Epoch.read(in),
         Epoch.read(in),
@@ -121,7 +127,9 @@ public final class PacketCodec {
             in.readLong(),
             CoverTag.read(in),
             isLong ? Losses.read(in) : Losses.NONE,
-            isLong ? in.readNullable(PacketCodec::readHalt) : null));
+            isLong ? in.readNullable(PacketCodec::readHalt) : null,
+ isOfPact ? in.readInt() : Vote.NOBODY,
+ isOfPact && in.readBoolean()));
   }
 
   private static Position readMark(ByteReader in, boolean isLong) {

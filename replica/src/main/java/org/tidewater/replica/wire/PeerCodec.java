@@ -51,6 +51,15 @@ final class PeerCodec {
               .writeInt(m.term())
               .writeBoolean(m.whole())
               .writeList(m.held(), HeldBookmark::write);
+      case PeerMessage.Forgotten m -> out.writeByte(91).writeInt(m.term());
+      case PeerMessage.Reminded m -> out.writeByte(92).writeInt(m.term()).writeList(m.held(), HeldBookmark::write);
+      case PeerMessage.Terms m ->
+          out.writeByte(93)
+              .writeLong(m.life())
+              .writeBoolean(m.missesThird())
+              .writeNullable(m.pledge(), PeerCodec::write)
+              .writeLong(m.yourLife())
+              .writeInt(m.renounced());
       case PeerMessage.Holds m -> {
         m.child().write(out.writeByte(48).writeInt(m.term()));
         out.writeLong(m.number());
@@ -138,6 +147,15 @@ final class PeerCodec {
               .writeBoolean(m.granted())
               .writeLong(m.askedMillis());
     }
+  }
+
+  private static void write(PeerMessage.Terms.Pledge pledge, ByteWriter out) {
+    pledge.last().write(out.writeInt(pledge.number()));
+    out.writeInt(pledge.term());
+  }
+
+  private static PeerMessage.Terms.Pledge readPledge(ByteReader in) {
+    return new PeerMessage.Terms.Pledge(in.readInt(), Position.read(in), in.readInt());
   }
 
   private static void write(PeerMessage.Echo echo, ByteWriter out) {
@@ -242,6 +260,11 @@ final class PeerCodec {
       case 46 -> new PeerMessage.Recall(in.readInt());
       case 47 ->
           new PeerMessage.Recalled(in.readInt(), in.readBoolean(), in.readList(HeldBookmark::read));
+      case 91 -> new PeerMessage.Forgotten(in.readInt());
+      case 92 -> new PeerMessage.Reminded(in.readInt(), in.readList(HeldBookmark::read));
+      case 93 ->
+          new PeerMessage.Terms(
+              in.readLong(), in.readBoolean(), in.readNullable(PeerCodec::readPledge), in.readLong(), in.readInt());
       case 48 -> new PeerMessage.Holds(in.readInt(), LedgerName.read(in), in.readLong());
       case 43 -> new PeerMessage.Cleared(in.readLong(), 0, in.readBoolean());
       case 44 -> new PeerMessage.Cleared(in.readLong(), in.readLong(), in.readBoolean());

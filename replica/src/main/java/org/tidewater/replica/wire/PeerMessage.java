@@ -3,6 +3,7 @@ package org.tidewater.replica.wire;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.protocol.value.LedgerName;
@@ -225,7 +226,13 @@ public sealed interface PeerMessage {
   /** A new leader asks for the bookmarks that are not in the log. */
   record Recall(int term) implements PeerMessage {}
 
-  /** A follower's answer to one of those two. */
+  /** A follower that has restarted asks its leader for them. */
+  record Forgotten(int term) implements Holding {}
+
+  /** All of them, from a leader whose own recall is over. */
+  record Reminded(int term, List<HeldBookmark> held) implements PeerMessage {}
+
+  /** A follower's word to its leader about bookmarks. */
   sealed interface Holding extends PeerMessage {
     int term();
   }
@@ -234,6 +241,18 @@ public sealed interface PeerMessage {
 
   /** {@code whole}: a restart has not made it forget any that is yet to be logged. */
   record Recalled(int term, boolean whole, List<HeldBookmark> held) implements Holding {}
+
+  /**
+   * The sender's side of a pact with the receiver. Each {@code life} names one process.
+   *
+   * @param missesThird the third replica's connection has closed, and it has been silent since
+   * @param renounced it holds no pledge of {@code yourLife} up to this number, and never will
+   */
+  record Terms(long life, boolean missesThird, @Nullable Pledge pledge, long yourLife, int renounced)
+      implements PeerMessage {
+    /** Its giver has worked only with the receiver since it was at this position and term. */
+    public record Pledge(int number, Position last, int term) {}
+  }
 
   /** Asks for one part of a copy of all that follows {@code applied}. */
   record CopyRequest(long id, Position applied, int part) implements PeerMessage {}

@@ -17,6 +17,8 @@ import org.tidewater.replica.log.Vote;
  * @param run the keeper's run, if the last turn in its log covers the ledger
  * @param losses those that its disk has saved, and that its books have not answered for
  * @param halt null unless its books are halted, and nothing in its log could end that
+ * @param pledgeOf the peer that works only with it, or {@link Vote#NOBODY}
+ * @param stoodIn the keeper or an operator stood in for a silent peer at its start
  */
 public record ReplicaStanding(
     int term,
@@ -28,13 +30,15 @@ public record ReplicaStanding(
     long savedMillis,
     CoverTag run,
     Losses losses,
-    @Nullable Halt halt) {
+    @Nullable Halt halt,
+    int pledgeOf,
+    boolean stoodIn) {
   /** Halted books let no time pass, so {@code millis} is the time of their last work. */
   public record Halt(Position applied, long millis) {}
 
   /** What it would say if its disk were moved aside. */
   public ReplicaStanding emptied() {
     return new ReplicaStanding(
-        term, Position.START, Vote.NOBODY, false, mark, false, 0, CoverTag.NONE, Losses.NONE, null);
+        term, Position.START, Vote.NOBODY, false, mark, false, 0, CoverTag.NONE, Losses.NONE, null, Vote.NOBODY, false);
   }
 }

@@ -9,7 +9,7 @@ import org.tidewater.replica.wire.ReplicaStanding;
 record Rejoining(Rejoin rejoin, ReplicaStanding own) {
   void report(int peer, int round, ReplicaStanding standing, long nowMillis) {
     rejoin.report(peer, round, standing, nowMillis);
-    var self = new Evidence.Own(own, false, false, true, 0);
+    var self = new Evidence.Own(0, own, false, false, true, 0);
     var evidence = new Evidence(self, rejoin.peers(nowMillis), new Evidence.Keeper.Absent(), false);
     if (StartRule.decide(evidence) instanceof Verdict.Join basis) {
       rejoin.join(basis, evidence, 0);
