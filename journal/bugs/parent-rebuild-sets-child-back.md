@@ -14,13 +14,22 @@ A child that has accepted a loss took its parent's word for what it lacked. If t
 
 ## Why it is open
 
-The child gets the same request whether the books that mended it were right or old. If it served on, a claim of such a settlement would be told that nothing proves it.
+No rule that decides when the parent's request arrives can mend it. Take two histories, in both of which the child is rebuilt, the parent is backed up, and the parent is later rebuilt from that backup.
+
+1. The parent's books were right when they answered the child.
+2. They had gone back unnoticed, and lacked a settlement that the child had lost too.
+
+The second parent has the same books as a first one for which that settlement never happened, so it sends the same bytes throughout. The child must therefore do the same in both.
+If it serves on in the second, it tells a claim of that settlement that nothing proves it, and lets a desk move shares that are gone. That is a wrong answer. Falling behind in the first costs a rebuild, and every outcome that it reports is true.
+
+The histories first differ when the parent has heard its own parent, and finds legs that no child explains. The last option below waits for that.
 
 | Option | Verdict |
 |---|---|
 | Until the alarms are cleared, as in 0.5.0 | Clearing any alarm then changes what the ledger does |
 | Until the ledger is resumed | That is the runbook's first step. The parent's operator may take far longer to give up old books |
 | The parent says when its books went back | Old books that ran on do not always know, and the time that it sends today also decides what it takes as booked |
+| The child serves nobody until its parent's rebuild has ended, and falls behind only if legs are left unexplained | It seems safe, and would save the second rebuild but not the stop. It needs a new message, a new stage and a model. A child that is absent leaves legs unexplained too, and a parent on 0.5.0 would never say. Not built |
 
 ## Test
 
