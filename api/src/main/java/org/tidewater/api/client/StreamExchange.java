@@ -3,6 +3,7 @@ package org.tidewater.api.client;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 
@@ -18,6 +19,11 @@ abstract class StreamExchange implements Exchange {
   abstract void onFinished();
 
   abstract void onRefused(ApiError error);
+
+  /** The reply is a gateway's own. */
+  void onForeign(ReplyBuffer gateway, IOException cause) {
+    onLost(cause, true);
+  }
 
   @Override
   public final void onHead(HttpResponse head) {
@@ -48,7 +54,7 @@ abstract class StreamExchange implements Exchange {
     try {
       error = refusal.error();
     } catch (RuntimeException e) {
-      onLost(refusal.foreign(e), true);
+      onForeign(refusal, refusal.foreign(e));
       return;
     }
     onRefused(error);
