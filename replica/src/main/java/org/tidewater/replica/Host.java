@@ -31,7 +31,7 @@ import org.tidewater.replica.store.Store;
 import org.tidewater.replica.wire.Envelope;
 import org.tidewater.replica.wire.Outgoing;
 import org.tidewater.replica.wire.PacketCodec;
-import org.tidewater.replica.write.SharedBeat;
+import org.tidewater.replica.write.Tempo;
 import org.tidewater.replica.write.WorkBudget;
 
 /**
@@ -72,6 +72,8 @@ public final class Host implements AutoCloseable {
   private final Gathering gathering = new Gathering();
   private long turnMillis;
   private boolean stopped;
+  private boolean hasPackets;
+  private boolean hadPackets;
 
   /** When the next turn became wanted: by a packet, or else by a timer. */
   private long wantedMillis = Long.MAX_VALUE;
@@ -92,7 +94,7 @@ public final class Host implements AutoCloseable {
             advanced,
             new SteadyClock(ports.clock()),
             new Stalls(),
-            new SharedBeat(),
+            new Tempo(ports.clock()::fullPercent),
             new WorkBudget(),
             new EntryBody(),
             callbacks::add);
@@ -154,6 +156,7 @@ public final class Host implements AutoCloseable {
     }
     try {
       wantedMillis = Math.min(wantedMillis, loop.nowMillis());
+      hasPackets = true;
       dispatch(from, packet);
     } catch (RuntimeException e) {
       halt(e);
@@ -216,6 +219,8 @@ public final class Host implements AutoCloseable {
     }
     try {
       turns++;
+      hadPackets = hasPackets;
+      hasPackets = false;
       long startMillis = loop.nowMillis();
       loop.store().collect();
       while (!packetsToSelf.isEmpty()) {
@@ -252,11 +257,14 @@ public final class Host implements AutoCloseable {
   }
 
   /**
-   * After a turn: until when input would only wait for a leader's next beat. A driver may leave it
+   * After a turn: until when input would only wait for a leader's next beat, or for a full machine. A driver may leave it
    * unread until then, and take it all at one waking. The next turn may be due sooner.
    */
   public long napUntilMillis() {
-    return replicas.size() == 1 && loop.store().isIdle() ? replicas.getFirst().napUntilMillis() : 0;
+    if (replicas.size() > 1) {
+      return hadPackets ? loop.tempo().napUntilMillis(turnMillis) : 0;
+    }
+    return loop.store().isIdle() ? replicas.getFirst().napUntilMillis() : 0;
   }
 
   private void releaseHeld() {

@@ -9,7 +9,7 @@ import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.port.Ports;
 import org.tidewater.replica.store.Store;
 import org.tidewater.replica.wire.Outgoing;
-import org.tidewater.replica.write.SharedBeat;
+import org.tidewater.replica.write.Tempo;
 import org.tidewater.replica.write.WorkBudget;
 
 /**
@@ -28,7 +28,7 @@ record HostContext(
     BitSet advanced,
     SteadyClock clock,
     Stalls stalls,
-    SharedBeat beat,
+    Tempo tempo,
     WorkBudget budget,
     EntryBody entryBody,
     Consumer<Runnable> later) {

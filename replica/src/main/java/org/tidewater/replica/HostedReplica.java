@@ -338,7 +338,7 @@ final class HostedReplica {
     due = Math.min(due, clients.dueMillis(nowMillis));
     countOwnDiskAfterSync();
     due = Math.min(due, member.endTurn(nowMillis));
-    return leading != null && due > nowMillis ? leading.work().onBeat(due, nowMillis) : due;
+    return leading != null && due > nowMillis ? leading.onBeat(due, nowMillis) : due;
   }
 
   private void countOwnDiskAfterSync() {

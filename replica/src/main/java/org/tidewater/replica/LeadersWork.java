@@ -62,6 +62,11 @@ final class LeadersWork {
 
   private long releasedIndex;
 
+  /** The entry of messages whose commit is being timed, or 0. */
+  private long timedIndex;
+
+  private long timedMillis;
+
   /** Since when there has been work that no entry has taken. */
   private long queuedMillis = Long.MAX_VALUE;
 
@@ -86,12 +91,7 @@ final class LeadersWork {
     this.share = loop.budget().newShare(wake);
     this.intake = new Intake(raft.term(), loop.config().tuning().backlogRequests(), share);
     this.pace =
-        new Pace(
-            place(ledger, loop),
-            depth(ledger.config()),
-            raft::distanceMillis,
-            loop.clock()::busyPercent,
-            loop.beat());
+        new Pace(place(ledger, loop), depth(ledger.config()), raft::distanceMillis, loop.tempo());
     this.disk = loop.store().health();
     this.syncs = new SyncGauge(disk::usualSyncMillis, ledger.syncMillis());
   }
@@ -100,6 +100,10 @@ final class LeadersWork {
   long gather(long nowMillis) {
     unseenMessages = 0;
     releasedIndex = gate.index();
+    if (timedIndex != 0 && releasedIndex >= timedIndex) {
+      timedIndex = 0;
+      pace.committed(nowMillis - timedMillis);
+    }
     long due = links.step(member.appliedIndex(), gate.clearedIndex(), releasedIndex, nowMillis);
     descent.noteLastingSync(disk.lastingSyncMillis());
     share.confirmed(member.confirmation().index(), nowMillis);
@@ -185,7 +189,11 @@ final class LeadersWork {
 
   /** Timers that can wait for a busy host's next beat do, and so cost no turn of their own. */
   long onBeat(long dueMillis, long nowMillis) {
-    return pace.onBeat(dueMillis, nowMillis);
+    return pace.onBeatOrPart(dueMillis, nowMillis);
+  }
+
+  long nextBookmarkMillis(long nowMillis) {
+    return pace.nextBookmarkMillis(nowMillis);
   }
 
   long queueDelayMillis(long nowMillis) {
@@ -237,6 +245,10 @@ final class LeadersWork {
     pace.proposed(messages, full, nowMillis);
     raft.propose(body.finish());
     workIndex = raft.last().index();
+    if (timedIndex == 0 && taken > 0) {
+      timedIndex = workIndex;
+      timedMillis = nowMillis;
+    }
     share.proposed(workIndex, taken, requests, nowMillis);
     blocksIndex = requested.addsBlock() ? workIndex : blocksIndex;
     return full ? nowMillis : Long.MAX_VALUE;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Bookmark;
@@ -68,6 +69,7 @@ final class Leadership {
   private final Uplink uplink;
   private final LeadersEntries entries;
   private final LeadersWork work;
+  private final LongUnaryOperator nextBookmarkMillis;
   private final RandomGenerator tags;
 
   /** The last entry of findings. What may follow it depends on it, so nothing overlaps it. */
@@ -121,6 +123,7 @@ final class Leadership {
             loop.nowMillis());
     this.handover = new Handover(raft);
     this.work = new LeadersWork(member, loop, peers, entries, links, cover, descent, wake);
+    this.nextBookmarkMillis = work::nextBookmarkMillis;
     this.referee = new Referee(member, barriers, entries::log);
     this.childBookmarks = new ChildBookmarks(member, entries::log, loop.nowMillis());
     this.hearing = new Hearing(member, links, uplink, entries::log, loop.ports(), wake);
@@ -204,6 +207,13 @@ final class Leadership {
 
   void rebuild() {
     hearing.begin();
+  }
+
+  /** A bookmark that waited for the host's beat would leave just before that beat's entry. */
+  long onBeat(long dueMillis, long nowMillis) {
+    long beatMillis = work.onBeat(dueMillis, nowMillis);
+    long bookmarkMillis = cover.bookmarks().dueMillis();
+    return bookmarkMillis > nowMillis && org.tidewater.replica.write.Knobs.get("mark", 1) == 1 ? Math.min(beatMillis, bookmarkMillis) : beatMillis;
   }
 
   LeadersWork work() {
@@ -346,7 +356,7 @@ final class Leadership {
     long due = Math.min(cover.step(nowMillis), lead(nowMillis));
     boolean current =
         guard.isOpen() && !ledger.recovery().awaitsParent() && cover.start().isStarted();
-    due = Math.min(due, cover.bookmarks().step(current, nowMillis));
+    due = Math.min(due, cover.bookmarks().step(current, nextBookmarkMillis, nowMillis));
     due = handover.isUnderWay() ? due : Math.min(due, childBookmarks.step(nowMillis));
     return Math.min(due, cover.flush(nowMillis));
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.operate.Protection;
@@ -18,9 +19,6 @@ import org.tidewater.replica.wire.LinkFrame;
  * books that have lost such work are found out, even if the keeper has lost it too.
  */
 public final class OwnBookmarks {
-  /** The beat must not depend on the ledger's work, which the parent would then see. */
-  private static final int BEAT_MILLIS = 50;
-
   private record Deferred(LedgerName parent, Class<?> kind) {}
 
   private final GroupMember member;
@@ -107,8 +105,12 @@ public final class OwnBookmarks {
     return true;
   }
 
-  /** Only books that are {@code current} place any. Returns when more is due. */
-  public long step(boolean current, long nowMillis) {
+  /**
+   * Only books that are {@code current} place any. Returns when more is due.
+   *
+   * @param beatAfter must not depend on the ledger's local work, which the parent would then see
+   */
+  public long step(boolean current, LongUnaryOperator beatAfter, long nowMillis) {
     if (lines.isEmpty()) {
       return Long.MAX_VALUE;
     }
@@ -125,7 +127,10 @@ public final class OwnBookmarks {
     long due = resumeDeferred() ? nowMillis : Long.MAX_VALUE;
     if (current && sound) {
       follow();
-      place(nowMillis);
+      if (nowMillis >= beatMillis) {
+        beatMillis = beatAfter.applyAsLong(nowMillis);
+        place(nowMillis);
+      }
       openGate(nowMillis);
       due = Math.min(due, beatMillis);
     } else {
@@ -186,11 +191,12 @@ public final class OwnBookmarks {
     }
   }
 
+  /** When the next is placed, if that is still to come. */
+  public long dueMillis() {
+    return beatMillis;
+  }
+
   private void place(long nowMillis) {
-    if (nowMillis < beatMillis) {
-      return;
-    }
-    beatMillis = nowMillis + BEAT_MILLIS - Math.floorMod(nowMillis, BEAT_MILLIS);
     for (BookmarkLine line : lines) {
       line.ask(cleared, nowMillis);
       if (!line.isOverdue(nowMillis)) {

@@ -24,4 +24,9 @@ public interface Clock {
   default int busyPercent() {
     return 0;
   }
+
+  /** That, or if it is more, how much of that time this host's own thread wanted a processor. */
+  default int fullPercent() {
+    return busyPercent();
+  }
 }

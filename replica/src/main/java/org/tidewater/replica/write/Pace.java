@@ -1,6 +1,5 @@
 package org.tidewater.replica.write;
 
-import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -9,7 +8,7 @@ import java.util.function.LongSupplier;
  *
  * <p>Neighbours' messages therefore get one entry a beat, after a short burst, so that a quiet
  * ledger never waits. Clients' batches alone use up nothing, since a client that sends one at a
- * time would only be slowed. Ledgers on one host share the beat, and so its sync and its packets.
+ * time would only be slowed. Ledgers on one host share its {@link Tempo}, and so its sync and its packets.
  *
  * <p>An institution's work comes in a trickle, so a beat short enough for its trades would hardly
  * fill an entry. Its beat is long, and work that finds the beat used is <em>held</em> for a fixed
@@ -27,8 +26,8 @@ public final class Pace {
     FUND_PARENT(50, 20, 32, 1_024),
     LEAF(125, 65, 64, 256),
     /** Ledgers on one host split a sync and its packets, so their entries cost less. */
-    SHARED_HUB(10, 10, 8, 2_048),
-    SHARED_LEAF(40, 40, 8, 1_024);
+    SHARED_HUB(Tempo.HUB_BEAT_MILLIS, Tempo.HUB_BEAT_MILLIS, 8, 2_048),
+    SHARED_LEAF(4 * Tempo.HUB_BEAT_MILLIS, 4 * Tempo.HUB_BEAT_MILLIS, 8, 1_024);
 
     private final int beatMillis;
 
@@ -51,17 +50,14 @@ public final class Pace {
     private boolean holds() {
       return holdMillis < beatMillis;
     }
+
+    private boolean isShared() {
+      return this == SHARED_HUB || this == SHARED_LEAF;
+    }
   }
 
   /** Where a commit's round trip is this long, it has used up most of the wait that is allowed. */
   private static final int DISTANT_MILLIS = 8;
-
-  private static final int DISTANT_SPEED_UP = 4;
-
-  /** On a busier machine than this, a distant leader's beat doubles with every so many points. */
-  private static final int ROOMY_PERCENT = 55;
-
-  private static final double PERCENT_A_DOUBLING = 12;
 
   /** Where a machine is nearly full, its institutions make room by holding this much longer. */
   private static final int MOST_SLOW_DOWN = 2;
@@ -76,12 +72,19 @@ public final class Pace {
 
   private static final int MOST_IN_FLIGHT = 8;
 
+  /** Heartbeats are among the timers that wait for a busy host's beat. */
+  private static final int LONGEST_TIMER_DELAY_MILLIS = 40;
+
+  private static final int BOOKMARK_MILLIS = 50;
+  private static final int SHORTEST_BOOKMARK_MILLIS = 16;
+
   private final Place place;
   private final int nearHoldMillis;
   private final LongSupplier distanceMillis;
-  private final IntSupplier busyPercent;
-  private final SharedBeat host;
-  private long beatMillis;
+  private final Tempo host;
+
+  /** As of the last entry. */
+  private long ownBeatMillis;
 
   /** The first beat that no entry has used. It is ahead of the clock after a burst. */
   private long freeMillis;
@@ -92,23 +95,14 @@ public final class Pace {
   private boolean leftSomeOut;
   private boolean hadPlenty;
 
-  /**
-   * {@code distanceMillis} gives the least time that a commit can take, and {@code busyPercent} how
-   * full the machine is.
-   */
-  public Pace(
-      Place place,
-      int depth,
-      LongSupplier distanceMillis,
-      IntSupplier busyPercent,
-      SharedBeat host) {
+  /** {@code distanceMillis} gives the least time that a commit can take. */
+  public Pace(Place place, int depth, LongSupplier distanceMillis, Tempo host) {
     this.host = host;
-    this.beatMillis = place.beatMillis;
+    this.ownBeatMillis = place.beatMillis;
     this.place = place;
     int extraLevels = place == Place.LEAF ? Math.max(0, depth - USUAL_DEPTH) : 0;
     this.nearHoldMillis = place.holdMillis - extraLevels * HOLD_MILLIS_A_LEVEL;
     this.distanceMillis = distanceMillis;
-    this.busyPercent = busyPercent;
   }
 
   /** When work that has waited since then may be proposed, if no commit comes first. */
@@ -141,8 +135,50 @@ public final class Pace {
     return millis != Long.MAX_VALUE && host.isBusy(nowMillis) ? beatAfter(millis - 1) : millis;
   }
 
+  /** The same for a timer that makes no entry, which may wait only for a part of a long beat. */
+  public long onBeatOrPart(long millis, long nowMillis) {
+    if (millis == Long.MAX_VALUE || !host.isBusy(nowMillis)) {
+      return millis;
+    }
+    long partMillis = hostBeatMillis(place);
+    while (partMillis > LONGEST_TIMER_DELAY_MILLIS) {
+      partMillis /= 2;
+    }
+    return multipleAfter(millis - 1, partMillis);
+  }
+
+  /**
+   * When to place the bookmark that follows one placed now. Clients wait for it, so where entries
+   * keep to a shared beat it comes just after most have committed. The parent must not see local
+   * work, so only neighbours' messages decide that, and they show it that beat already.
+   */
+  public long nextBookmarkMillis(long nowMillis) {
+    boolean usesEveryBeat = place.isShared() && freeMillis > nowMillis + 2 * ownBeatMillis;
+    if ((!usesEveryBeat && !host.isBusy(nowMillis)) || Knobs.get("mark", 1) == 0) {
+      return multipleAfter(nowMillis, BOOKMARK_MILLIS);
+    }
+    long beatMillis = hostBeatMillis(Place.SHARED_LEAF);
+    long periodMillis = beatMillis * Math.ceilDiv(Knobs.get("minmark", SHORTEST_BOOKMARK_MILLIS), beatMillis);
+    // Never two in quick succession, though the phase moves.
+    long phaseMillis = host.commitMillis();
+    return phaseMillis + multipleAfter(nowMillis + periodMillis / 4 - phaseMillis, periodMillis);
+  }
+
+  /** Hears that the results of an entry of messages were let go, so long after it was proposed. */
+  public void committed(long tookMillis) {
+    host.committed(tookMillis);
+  }
+
   private long beatAfter(long millis) {
-    return millis + beatMillis - Math.floorMod(millis, beatMillis);
+    return multipleAfter(millis, hostBeatMillis(place));
+  }
+
+  private long hostBeatMillis(Place shared) {
+    return (long) host.unitMillis() * (shared.beatMillis / Tempo.HUB_BEAT_MILLIS);
+  }
+
+  private static long multipleAfter(long millis, long periodMillis) {
+    return millis + periodMillis - Math.floorMod(millis, periodMillis);
   }
 
   /**
@@ -166,32 +202,33 @@ public final class Pace {
   }
 
   /**
-   * A distant leader makes up for its slow commits with shorter beats, but only with processor time
+   * A leader with a host to itself keeps its beat, since its operator pays for the time that it
+   * leaves idle. A distant one makes up for its slow commits with shorter beats, but only with time
    * that is spare. When a site is lost, all leaders become distant just as they crowd onto the
    * machines that are left. See journal/three-sites.md.
    */
   private double stretch() {
-    if (distanceMillis.getAsLong() < DISTANT_MILLIS) {
+    if (!place.isShared() && distanceMillis.getAsLong() < DISTANT_MILLIS) {
       return 1;
     }
-    double doublings = Math.max(0, busyPercent.getAsInt() - ROOMY_PERCENT) / PERCENT_A_DOUBLING;
-    return Math.min(Math.pow(2, doublings) / DISTANT_SPEED_UP, place.holds() ? MOST_SLOW_DOWN : 1);
+    host.follow();
+    return Math.min(host.stretch(), place.holds() ? MOST_SLOW_DOWN : 1);
   }
 
   public void proposed(long messages, boolean full, long nowMillis) {
     double stretch = stretch();
-    long beat = Math.max(1, (long) (place.beatMillis * stretch));
-    holdMillis = Math.max(1, (int) (nearHoldMillis * stretch));
+    long beat = place.isShared() ? hostBeatMillis(place) : Math.max(1, (long) (place.beatMillis * stretch));
+    holdMillis = place.isShared() ? (int) beat : Math.max(1, (int) (nearHoldMillis * stretch));
     if (freeMillis > nowMillis) {
       // As many beats stay used, or each change would free a burst.
-      freeMillis = nowMillis + (freeMillis - nowMillis) * beat / beatMillis;
+      freeMillis = nowMillis + (freeMillis - nowMillis) * beat / ownBeatMillis;
     }
-    nextBeatMillis = nowMillis + beat - nowMillis % beat;
-    beatMillis = beat;
+    nextBeatMillis = multipleAfter(nowMillis, beat);
+    ownBeatMillis = beat;
     leftSomeOut = full;
     hadPlenty = messages >= place.plenty;
-    if (messages > 0 && (place == Place.SHARED_HUB || place == Place.SHARED_LEAF)) {
-      host.proposed(beat, nowMillis);
+    if (messages > 0 && place.isShared()) {
+      host.proposed(place.beatMillis, nowMillis);
     }
     if (messages > 0) {
       long aheadMillis = (place.burst - 1) * beat;

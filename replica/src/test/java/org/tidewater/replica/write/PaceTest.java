@@ -43,14 +43,14 @@ class PaceTest {
   void aLeaderFarFromItsFollowersWaitsLess() {
     assertThat(
             entriesInThreeSeconds(
-                new Pace(Pace.Place.HUB, 2, () -> 20, () -> 0, new SharedBeat()), 1, false))
+                new Pace(Pace.Place.HUB, 2, () -> 20, new Tempo(() -> 0)), 1, false))
         .isEqualTo(3_000 / 4 + 7);
   }
 
   @ParameterizedTest
   @CsvSource({"2, 65", "3, 65", "4, 55", "6, 35"})
   void aBusyLeafHoldsWorkFromWhenItCameAndNapsMeanwhile(int depth, int holdMillis) {
-    Pace pace = new Pace(Pace.Place.LEAF, depth, () -> 1, () -> 0, new SharedBeat());
+    Pace pace = new Pace(Pace.Place.LEAF, depth, () -> 1, new Tempo(() -> 0));
     for (int entry = 0; entry < 70; entry++) {
       pace.proposed(1, false, 3_000);
     }
@@ -62,7 +62,7 @@ class PaceTest {
 
   @Test
   void aLeafWithAFewEntriesASecondNeverWaits() {
-    Pace pace = new Pace(Pace.Place.LEAF, 3, () -> 1, () -> 0, new SharedBeat());
+    Pace pace = new Pace(Pace.Place.LEAF, 3, () -> 1, new Tempo(() -> 0));
     for (long nowMillis = 3_000; nowMillis < 60_000; nowMillis += 130) {
       assertThat(pace.dueMillis(0, 1, nowMillis)).isLessThanOrEqualTo(nowMillis);
       pace.proposed(1, false, nowMillis);
@@ -74,16 +74,16 @@ class PaceTest {
   void everyPlaceHasABeatWhenItIsFarFromItsFollowers(Pace.Place place) {
     assertThat(
             entriesInThreeSeconds(
-                new Pace(place, 6, () -> 20, () -> 0, new SharedBeat()), 1, false))
+                new Pace(place, 6, () -> 20, new Tempo(() -> 0)), 1, false))
         .isBetween(90, 3_000);
   }
 
   @ParameterizedTest
   @CsvSource({"2, 75", "20, 150"})
   void smallLedgersKeepToOneBeatOnlyWhileTheirHostIsBusy(int gapMillis, int turnsWithEntries) {
-    SharedBeat host = new SharedBeat();
+    Tempo host = new Tempo(() -> 79);
     Pace[] paces = new Pace[100];
-    Arrays.setAll(paces, _ -> new Pace(Pace.Place.SHARED_LEAF, 3, () -> 1, () -> 0, host));
+    Arrays.setAll(paces, _ -> new Pace(Pace.Place.SHARED_LEAF, 3, () -> 1, host));
     Map<Pace, Long> queued = new LinkedHashMap<>();
     Set<Long> turns = new HashSet<>();
     for (long now = 3_000; now < 7_000; now++) {
@@ -114,7 +114,7 @@ class PaceTest {
   })
   void aDistantLeaderHurriesOnlyAsFarAsItsMachineHasRoom(
       Pace.Place place, int distanceMillis, int busyPercent, int holdMillis) {
-    Pace pace = new Pace(place, 3, () -> distanceMillis, () -> busyPercent, new SharedBeat());
+    Pace pace = new Pace(place, 3, () -> distanceMillis, new Tempo(() -> busyPercent));
     for (int entry = 0; entry < 70; entry++) {
       pace.proposed(1, false, 3_200);
     }
@@ -125,7 +125,7 @@ class PaceTest {
   @Test
   void aLongerBeatFreesNoBurst() {
     int[] busyPercent = {0};
-    Pace pace = new Pace(Pace.Place.LEAF, 3, () -> 20, () -> busyPercent[0], new SharedBeat());
+    Pace pace = new Pace(Pace.Place.LEAF, 3, () -> 20, new Tempo(() -> busyPercent[0]));
     for (int entry = 0; entry < 70; entry++) {
       pace.proposed(1, false, 3_000);
     }
@@ -137,7 +137,7 @@ class PaceTest {
   }
 
   private static Pace near() {
-    return new Pace(Pace.Place.HUB, 2, () -> 1, () -> 0, new SharedBeat());
+    return new Pace(Pace.Place.HUB, 2, () -> 1, new Tempo(() -> 0));
   }
 
   private static int entriesInThreeSeconds(Pace pace, int messages, boolean full) {

@@ -1,14 +1,21 @@
 package org.tidewater.server.loop;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.StringTokenizer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
-/** Where this machine's processor time has lately gone. */
+/** Where the time of the processors that this process may use has lately gone. */
 final class ProcessorTime {
   private static final int PERIOD_MILLIS = 5_000;
   private static final int BUSY_PERIOD_MILLIS = 500;
@@ -16,9 +23,9 @@ final class ProcessorTime {
   /** Leaders slow down as the machine fills, and with a shorter memory they would swing. */
   private static final double BUSY_MEMORY_MILLIS = 1_500;
 
-  private static final int FIRST_LINE_BYTES = 256;
+  private static final String ALLOWED = "Cpus_allowed_list:";
 
-  // Places in the first line of Linux's /proc/stat.
+  // Places in a processor's line of Linux's /proc/stat.
   private static final int IDLE = 3;
   private static final int WAITING_FOR_DISK = 4;
   private static final int STOLEN = 7;
@@ -29,16 +36,25 @@ final class ProcessorTime {
   private record Ticks(long all, long wanted, long stolen) {}
 
   private final Path counters;
+  private final Path ownCounters;
+
+  /** The names of the lines that count. */
+  private final Set<String> allowed;
+
   private Ticks last = new Ticks(0, 0, 0);
   private long dueMillis;
   private int percent;
   private Ticks lastForBusy;
   private long busyReadMillis;
   private double busyPercent;
+  private long ownNanos;
+  private double ownPercent;
 
-  /** A system without that file seems idle, and never robbed. */
-  ProcessorTime(Path counters) {
-    this.counters = counters;
+  /** A system without that folder seems idle, and never robbed. */
+  ProcessorTime(Path proc) {
+    counters = proc.resolve("stat");
+    ownCounters = proc.resolve("thread-self/schedstat");
+    allowed = readAllowed(proc.resolve("self/status"));
     if (Files.isReadable(counters)) {
       last = read();
       dueMillis = PERIOD_MILLIS;
@@ -54,15 +70,27 @@ final class ProcessorTime {
     long passedMillis = nowMillis - busyReadMillis;
     if (passedMillis >= BUSY_PERIOD_MILLIS) {
       busyReadMillis = nowMillis;
+      double weight = Math.min(1, passedMillis / BUSY_MEMORY_MILLIS);
+      long nanos = readOwnNanos();
+      double own = 100.0 * (nanos - ownNanos) / MILLISECONDS.toNanos(passedMillis);
+      ownPercent += weight * (Math.clamp(own, 0, 100) - ownPercent);
+      ownNanos = nanos;
       Ticks now = read();
       if (now.all > lastForBusy.all) {
         double latest = 100.0 * (now.wanted - lastForBusy.wanted) / (now.all - lastForBusy.all);
-        double weight = Math.min(1, passedMillis / BUSY_MEMORY_MILLIS);
         busyPercent += weight * (Math.clamp(latest, 0, 100) - busyPercent);
         lastForBusy = now;
       }
     }
     return (int) Math.round(busyPercent);
+  }
+
+  /**
+   * That, or the share in which the calling thread ran or waited to. One loop can be full on an
+   * idle machine, or held to a container's quota.
+   */
+  int fullPercent(long nowMillis) {
+    return Math.max(busyPercent(nowMillis), (int) Math.round(ownPercent));
   }
 
   /**
@@ -83,19 +111,51 @@ final class ProcessorTime {
   }
 
   private Ticks read() {
-    try (InputStream in = Files.newInputStream(counters)) {
-      var words = new StringTokenizer(new String(in.readNBytes(FIRST_LINE_BYTES), US_ASCII));
-      words.nextToken();
+    try (BufferedReader in = Files.newBufferedReader(counters, US_ASCII)) {
       long[] ticks = new long[STOLEN + 1];
-      long all = 0;
-      for (int place = 0; place < ticks.length; place++) {
-        ticks[place] = Long.parseLong(words.nextToken());
-        all += ticks[place];
+      for (String line; (line = in.readLine()) != null && line.startsWith("cpu"); ) {
+        var words = new StringTokenizer(line);
+        if (allowed.contains(words.nextToken())) {
+          for (int place = 0; place < ticks.length; place++) {
+            ticks[place] += Long.parseLong(words.nextToken());
+          }
+        }
       }
+      long all = LongStream.of(ticks).sum();
       return new Ticks(all, all - ticks[IDLE] - ticks[WAITING_FOR_DISK], ticks[STOLEN]);
     } catch (IOException e) {
       // As when the process is out of descriptors. It is only a hint, so it reads as no loss.
       return last;
     }
+  }
+
+  private long readOwnNanos() {
+    try {
+      var words = new StringTokenizer(Files.readString(ownCounters, US_ASCII));
+      return Long.parseLong(words.nextToken()) + Long.parseLong(words.nextToken());
+    } catch (IOException _) {
+      return ownNanos;
+    }
+  }
+
+  /** From a list such as {@code 0-3,8}. Without one, the line that adds them all up. */
+  private static Set<String> readAllowed(Path status) {
+    try (Stream<String> lines = Files.lines(status, ISO_8859_1)) {
+      Set<String> names =
+          lines
+              .filter(line -> line.startsWith(ALLOWED))
+              .flatMap(line -> Stream.of(line.substring(ALLOWED.length()).strip().split(",")))
+              .flatMap(ProcessorTime::namesIn)
+              .collect(Collectors.toSet());
+      return names.isEmpty() ? Set.of("cpu") : names;
+    } catch (IOException _) {
+      return Set.of("cpu");
+    }
+  }
+
+  private static Stream<String> namesIn(String range) {
+    String[] ends = range.split("-", -1);
+    return IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
+        .mapToObj(number -> "cpu" + number);
   }
 }

@@ -27,7 +27,7 @@ public final class SystemClock implements Clock {
               FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS));
 
   private final long originNanos = System.nanoTime();
-  private final ProcessorTime processors = new ProcessorTime(Path.of("/proc/stat"));
+  private final ProcessorTime processors = new ProcessorTime(Path.of("/proc"));
 
   @Override
   public long monotonicMillis() {
@@ -69,5 +69,11 @@ public final class SystemClock implements Clock {
   @Override
   public int busyPercent() {
     return processors.busyPercent(monotonicMillis());
+  }
+
+  /** Only for that thread too. */
+  @Override
+  public int fullPercent() {
+    return processors.fullPercent(monotonicMillis());
   }
 }

@@ -52,9 +52,39 @@ class ProcessorTimeTest {
     assertThat(new ProcessorTime(folder.resolve("absent")).busyPercent(60_000)).isZero();
   }
 
+  @Test
+  void onlyTheProcessorsThatItMayUseCount() throws IOException {
+    String lines = "cpu 0 0 0 0 0 0 0 0\ncpu0 %d 0 0 0 0 0 0 0\ncpu1 0 0 0 %<d 0 0 0 0\n";
+    lines += "cpu2 %<d 0 0 0 0 0 0 0\ncpu3 %<d 0 0 0 0 0 0 0\ncpu4 0 0 0 %<d 0 0 0 0\nintr 1\n";
+    write("stat", lines.formatted(0));
+    write("self/status", "Name:\tjava\nCpus_allowed_list:\t0,2-4\n");
+    ProcessorTime time = new ProcessorTime(folder);
+
+    write("stat", lines.formatted(150));
+
+    assertThat(time.busyPercent(1_500)).isEqualTo(75);
+  }
+
+  @Test
+  void aLoopThatAlwaysWantsAProcessorIsFullOnAnIdleMachine() throws IOException {
+    ProcessorTime time = new ProcessorTime(count(0, 0, 0));
+
+    count(10, 990, 0);
+    write("thread-self/schedstat", "900000000 450000000 7\n");
+
+    assertThat(time.fullPercent(1_500)).isEqualTo(90);
+    assertThat(time.busyPercent(1_500)).isEqualTo(1);
+  }
+
   private Path count(long used, long idle, long stolen) throws IOException {
-    return Files.writeString(
-        folder.resolve("stat"),
+    write(
+        "stat",
         "cpu  %d 0 0 %d 0 0 0 %d 0 0\ncpu0 1 2 3 4 5 6 7 8 0 0\n".formatted(used, idle, stolen));
+    return folder;
+  }
+
+  private void write(String file, String text) throws IOException {
+    Files.createDirectories(folder.resolve(file).getParent());
+    Files.writeString(folder.resolve(file), text);
   }
 }

@@ -1,0 +1,110 @@
+package org.tidewater.replica.write;
+
+import java.util.function.IntSupplier;
+
+/**
+ * The one controller of a host's beats. They are short while its machine has room, and long when
+ * it is full, since fewer and fuller entries cost less. Nothing here bears on safety. See
+ * journal/tempo.md.
+ *
+ * <p>A small ledger never uses up its own beats, and each entry between beats costs its host a sync
+ * and a packet for every follower, keeper and neighbour. So once a host's leaders together make
+ * many entries for their neighbours' messages, it is <em>busy</em>, and all keep to its beat.
+ */
+public final class Tempo {
+  /** At ease, before the stretch. A leaf's beat is a whole number of these. */
+  static final int HUB_BEAT_MILLIS = 10;
+
+  /** On a machine that is fuller than this, beats double with every so many points. */
+  private static final int ROOMY_PERCENT = 55;
+
+  private static final double PERCENT_A_DOUBLING = 12;
+  private static final double LEAST_STRETCH = 0.25;
+
+  /** A leaf's beat is then 120 ms. Any longer, and its parent would doubt it. */
+  private static final int MOST_STRETCH = 3;
+
+  /** A host that makes fewer entries than this in an unstretched beat is quiet. */
+  private static final int ENTRIES_A_BEAT = 4;
+
+  /** More than a few trades need, even if all their hubs are here. */
+  private static final int BURST = 64;
+
+  /** So that a short lull frees nobody. */
+  private static final int OVERDRAFT = 32;
+
+  /** On a full machine a loop reads its input so many times in a hub's beat. */
+  private static final int TICKS_A_BEAT = 10;
+
+  /** The share of entries that are let go within {@link #commitMillis}. */
+  private static final double TIMELY_SHARE = 0.85;
+
+  private static final double ENTRIES_A_HUB_BEAT_OF_CHANGE = 50;
+
+  private final IntSupplier fullPercent;
+  private int lastPercent;
+  private double stretch = LEAST_STRETCH;
+
+  /** In fractions of a millisecond, so that each entry adds a whole number. */
+  private long usedUntil;
+
+  private long busyUntilMillis;
+  private double commitMillis;
+
+  /** {@code fullPercent} says how little processor time is left for this host. */
+  public Tempo(IntSupplier fullPercent) {
+    this.fullPercent = fullPercent;
+  }
+
+  /** Reading the machine's load is dear for a host that is idle, so only work does it. */
+  void follow() {
+    int percent = Knobs.get("full", fullPercent.getAsInt());
+    if (percent != lastPercent) {
+      lastPercent = percent;
+      double doublings = Math.max(0, percent - Knobs.get("roomy", ROOMY_PERCENT)) / PERCENT_A_DOUBLING;
+      stretch = Math.min(MOST_STRETCH, LEAST_STRETCH * Math.pow(2, doublings));
+    }
+  }
+
+  /** By how much a beat is lengthened or shortened. */
+  double stretch() {
+    return stretch;
+  }
+
+  /** The hubs' beat. Every other on the host is a multiple, so that they share syncs and packets. */
+  int unitMillis() {
+    return (int) Math.round(HUB_BEAT_MILLIS * stretch);
+  }
+
+  void proposed(int unstretchedBeatMillis, long nowMillis) {
+    long beat = unstretchedBeatMillis;
+    long now = nowMillis * ENTRIES_A_BEAT;
+    usedUntil = Math.min(Math.max(usedUntil, now) + beat, now + (BURST + OVERDRAFT) * beat);
+    busyUntilMillis = (usedUntil - BURST * beat) / ENTRIES_A_BEAT;
+  }
+
+  boolean isBusy(long atMillis) {
+    return atMillis < busyUntilMillis;
+  }
+
+  /** Hears how long an entry of neighbours' messages took, until its results were let go. */
+  void committed(long tookMillis) {
+    double step = unitMillis() / ENTRIES_A_HUB_BEAT_OF_CHANGE;
+    commitMillis += tookMillis > commitMillis ? step * TIMELY_SHARE : step * (TIMELY_SHARE - 1);
+  }
+
+  /** How long after a beat most of its entries have been let go. */
+  long commitMillis() {
+    return (long) Math.ceil(commitMillis);
+  }
+
+  /**
+   * Until when a loop that has just had input may leave more unread, or 0. On a full machine, one
+   * waking for many packets leaves more time for everybody.
+   */
+  public long napUntilMillis(long nowMillis) {
+    follow();
+    int tickMillis = Knobs.get("tick", stretch > 1 ? unitMillis() / TICKS_A_BEAT : 0);
+    return tickMillis == 0 ? 0 : nowMillis + tickMillis;
+  }
+}
