@@ -213,7 +213,7 @@ final class Leadership {
   long onBeat(long dueMillis, long nowMillis) {
     long beatMillis = work.onBeat(dueMillis, nowMillis);
     long bookmarkMillis = cover.bookmarks().dueMillis();
-    return bookmarkMillis > nowMillis && org.tidewater.replica.write.Knobs.get("mark", 1) == 1 ? Math.min(beatMillis, bookmarkMillis) : beatMillis;
+    return bookmarkMillis > nowMillis ? Math.min(beatMillis, bookmarkMillis) : beatMillis;
   }
 
   LeadersWork work() {

@@ -2,10 +2,12 @@ package org.tidewater.ledger.context;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
@@ -22,6 +24,7 @@ import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.Loss;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Hasher;
+import org.tidewater.protocol.value.LedgerName;
 
 /** The surroundings of one command. */
 public final class Context {
@@ -58,6 +61,8 @@ public final class Context {
 
   /** Not stored: it follows from the state of recovery. */
   private final CheckedNumber awaitingParent = new CheckedNumber();
+
+  private List<LedgerName> unheard = List.of();
 
   public Context(LedgerConfig config, Salt salt) {
     this.salt = salt;
@@ -280,8 +285,14 @@ public final class Context {
         () -> totalsRule = new TotalsRule(required, now.next()));
   }
 
-  public void setAwaitingParent(boolean awaitingParent) {
-    this.awaitingParent.set(awaitingParent);
+  /** The parents that have yet to show, after a restart, that these books are not old. */
+  public void setUnheard(Collection<LedgerName> parents) {
+    unheard = List.copyOf(parents);
+    awaitingParent.set(!parents.isEmpty());
+  }
+
+  public boolean isUnheard(@Nullable LedgerName parent) {
+    return awaitingParent.isSet() && parent != null && unheard.contains(parent);
   }
 
   /** Rule 12: a ledger whose books differ from its parent's, or may, takes no new work. */

@@ -59,9 +59,6 @@ public final class Pace {
   /** Where a commit's round trip is this long, it has used up most of the wait that is allowed. */
   private static final int DISTANT_MILLIS = 8;
 
-  /** Where a machine is nearly full, its institutions make room by holding this much longer. */
-  private static final int MOST_SLOW_DOWN = 2;
-
   /** How many beats may be borrowed for work that was held, so that a short lull frees none. */
   private static final int OVERDRAFT = 2;
 
@@ -154,11 +151,11 @@ public final class Pace {
    */
   public long nextBookmarkMillis(long nowMillis) {
     boolean usesEveryBeat = place.isShared() && freeMillis > nowMillis + 2 * ownBeatMillis;
-    if ((!usesEveryBeat && !host.isBusy(nowMillis)) || Knobs.get("mark", 1) == 0) {
+    if (!usesEveryBeat && !host.isBusy(nowMillis)) {
       return multipleAfter(nowMillis, BOOKMARK_MILLIS);
     }
     long beatMillis = hostBeatMillis(Place.SHARED_LEAF);
-    long periodMillis = beatMillis * Math.ceilDiv(Knobs.get("minmark", SHORTEST_BOOKMARK_MILLIS), beatMillis);
+    long periodMillis = beatMillis * Math.ceilDiv(SHORTEST_BOOKMARK_MILLIS, beatMillis);
     // Never two in quick succession, though the phase moves.
     long phaseMillis = host.commitMillis();
     return phaseMillis + multipleAfter(nowMillis + periodMillis / 4 - phaseMillis, periodMillis);
@@ -212,7 +209,7 @@ public final class Pace {
       return 1;
     }
     host.follow();
-    return Math.min(host.stretch(), place.holds() ? MOST_SLOW_DOWN : 1);
+    return place.holds() ? host.stretch() : Math.min(host.stretch(), 1);
   }
 
   public void proposed(long messages, boolean full, long nowMillis) {

@@ -21,8 +21,8 @@ public final class Tempo {
   private static final double PERCENT_A_DOUBLING = 12;
   private static final double LEAST_STRETCH = 0.25;
 
-  /** A leaf's beat is then 120 ms. Any longer, and its parent would doubt it. */
-  private static final int MOST_STRETCH = 3;
+  /** Beats alone then keep the slowest trades waiting for about 600 ms. */
+  private static final int MOST_STRETCH = 2;
 
   /** A host that makes fewer entries than this in an unstretched beat is quiet. */
   private static final int ENTRIES_A_BEAT = 4;
@@ -58,10 +58,10 @@ public final class Tempo {
 
   /** Reading the machine's load is dear for a host that is idle, so only work does it. */
   void follow() {
-    int percent = Knobs.get("full", fullPercent.getAsInt());
+    int percent = fullPercent.getAsInt();
     if (percent != lastPercent) {
       lastPercent = percent;
-      double doublings = Math.max(0, percent - Knobs.get("roomy", ROOMY_PERCENT)) / PERCENT_A_DOUBLING;
+      double doublings = Math.max(0, percent - ROOMY_PERCENT) / PERCENT_A_DOUBLING;
       stretch = Math.min(MOST_STRETCH, LEAST_STRETCH * Math.pow(2, doublings));
     }
   }
@@ -104,7 +104,7 @@ public final class Tempo {
    */
   public long napUntilMillis(long nowMillis) {
     follow();
-    int tickMillis = Knobs.get("tick", stretch > 1 ? unitMillis() / TICKS_A_BEAT : 0);
+    int tickMillis = stretch > 1 ? unitMillis() / TICKS_A_BEAT : 0;
     return tickMillis == 0 ? 0 : nowMillis + tickMillis;
   }
 }

@@ -136,6 +136,61 @@ class PaceTest {
     assertThat(pace.dueMillis(0, 1, 3_000)).isEqualTo(3_065);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 3, 12", "55, 3, 12", "67, 5, 20", "79, 10, 40", "91, 20, 80", "100, 20, 80"})
+  void aSharedBeatIsShortWhileTheMachineHasRoom(int fullPercent, int hubMillis, int leafMillis) {
+    Tempo host = new Tempo(() -> fullPercent);
+    Pace leaf = busyLeaf(host);
+    Pace hub = new Pace(Pace.Place.SHARED_HUB, 2, () -> 1, host);
+
+    assertThat(leaf.dueMillis(0, 1, 2_400)).isEqualTo(2_400 + leafMillis);
+    assertThat(hub.dueMillis(0, 1, 2_400)).isEqualTo(2_400 + hubMillis);
+  }
+
+  @Test
+  void aHeartbeatWaitsOnlyForAPartOfALongBeat() {
+    Pace pace = busyLeaf(new Tempo(() -> 100));
+
+    assertThat(pace.onBeat(2_401, 2_400)).isEqualTo(2_480);
+    assertThat(pace.onBeatOrPart(2_401, 2_400)).isEqualTo(2_440);
+  }
+
+  @Test
+  void aBookmarkFollowsEachBeatOnceMostEntriesHaveCommitted() {
+    Pace pace = busyLeaf(new Tempo(() -> 79));
+    for (int entry = 0; entry < 1_000; entry++) {
+      pace.committed(entry % 10 == 0 ? 30 : 7);
+    }
+
+    long first = pace.nextBookmarkMillis(2_420);
+    assertThat(first - 2_440).isBetween(7L, 8L);
+    assertThat(pace.nextBookmarkMillis(first)).isEqualTo(first + 40);
+  }
+
+  @Test
+  void localWorkMovesNoBookmarkHoweverFullItMakesTheMachine() {
+    Pace pace = new Pace(Pace.Place.SHARED_LEAF, 3, () -> 1, new Tempo(() -> 100));
+    for (int entry = 0; entry < 1_000; entry++) {
+      pace.proposed(0, false, 2_400);
+    }
+
+    assertThat(pace.nextBookmarkMillis(2_400)).isEqualTo(2_450);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"79, 0", "85, 2401", "100, 2402"})
+  void onlyALoopOnAFullMachineLeavesInputUnread(int fullPercent, long untilMillis) {
+    assertThat(new Tempo(() -> fullPercent).napUntilMillis(2_400)).isEqualTo(untilMillis);
+  }
+
+  private static Pace busyLeaf(Tempo host) {
+    Pace pace = new Pace(Pace.Place.SHARED_LEAF, 3, () -> 1, host);
+    for (int entry = 0; entry < 100; entry++) {
+      pace.proposed(1, false, 2_400);
+    }
+    return pace;
+  }
+
   private static Pace near() {
     return new Pace(Pace.Place.HUB, 2, () -> 1, new Tempo(() -> 0));
   }

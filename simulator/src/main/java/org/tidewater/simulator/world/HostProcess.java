@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.Host;
@@ -20,6 +21,7 @@ import org.tidewater.simulator.world.Violation.Promise;
 final class HostProcess implements Clock, Network, Background, Observer {
   private static final long NEVER = Long.MAX_VALUE;
   private static final int TURN_MICROS = 20;
+  private static final long LOAD_SPELL_MICROS = 700_000;
 
   private final SimulatedMachine machine;
   private final World world;
@@ -148,6 +150,13 @@ final class HostProcess implements Clock, Network, Background, Observer {
   @Override
   public long wallMillis() {
     return timeline.wallMillis() + machine.clockErrorMillis() + clockStepMillis;
+  }
+
+  /** It changes at random, but never with the work, which privacy's twin runs must not show. */
+  @Override
+  public int fullPercent() {
+    long spell = timeline.micros() / LOAD_SPELL_MICROS;
+    return new SplittableRandom(monotonicOffsetMillis + spell).nextInt(40, 101);
   }
 
   void stepClock(long millis) {
