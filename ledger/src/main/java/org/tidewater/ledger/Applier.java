@@ -68,6 +68,7 @@ final class Applier {
       parts.context.runErrands();
       parts.parties.runTimers();
       parts.counterparties.runTimers();
+      parts.reception.pools().runTimers();
       parts.context.runErrands();
     }
     Result result = Result.DONE;

@@ -21,6 +21,7 @@ import org.tidewater.ledger.command.Allegement;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Pooling;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
@@ -149,7 +150,7 @@ public final class Ledger implements StateMachine {
   @Override
   public long nextTimerMillis() {
     return Math.min(
-        parts.nextWorkMillis(),
+        Math.min(parts.nextWorkMillis(), parts.reception.pools().nextTimerMillis()),
         Math.min(parts.archive.nextTimerMillis(), parts.journal.nextTimerMillis()));
   }
 
@@ -345,6 +346,11 @@ public final class Ledger implements StateMachine {
   }
 
   @Override
+  public Map<ClientId, List<Instruction>> waitingParts() {
+    return parts.reception.pools().waitingParts();
+  }
+
+  @Override
   public List<Allegement> allegements(long after, int limit) {
     return parts.parties.naming().matching().allegements().page(after, limit);
   }
@@ -392,7 +398,8 @@ public final class Ledger implements StateMachine {
 
   @Override
   public @Nullable Instruction inFull(ClientId client, Instruction brief, Subtree viewer) {
-    if (brief.order().weight() == 1) {
+    // A look-up of a pool's part lists only that part, however small its block is.
+    if (brief.order().weight() == 1 && !Pooling.isGathered(brief.order())) {
       return explain(client, brief, viewer);
     }
     Instruction whole = parts.reception.lookUp(client, brief.reference(), Abridgement.NONE);

@@ -107,6 +107,7 @@ final class Parts {
         + counterparties.heapBytes()
         + reception.proposals().heapBytes()
         + reception.credentials().heapBytes()
+        + reception.pools().heapBytes()
         + archive.heapBytes();
   }
 
@@ -151,7 +152,8 @@ final class Parts {
             journal.sections(),
             List.of(
                 context.seals().ticketMarks(), suspense.section(), reception.lostWork().section()),
-            rebuild.sections())
+            rebuild.sections(),
+            List.of(reception.pools().section()))
         .flatMap(List::stream)
         .toList();
   }

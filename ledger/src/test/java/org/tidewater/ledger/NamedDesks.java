@@ -17,6 +17,7 @@ import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartyNames;
+import org.tidewater.ledger.command.Remarks;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
@@ -113,9 +114,9 @@ abstract class NamedDesks {
               id == null ? null : new CommonId(id),
               tradeDay,
               amendment,
-              allegement,
-              priorityRevision);
+              allegement);
       return new Order.Settle(side, shares, cash, until, Scope.NETWORK, priority, null)
+          .remarked(Remarks.NONE.seeing(priorityRevision))
           .deferred(fromMillis, held)
           .ending(Until.decode(until, SettlementDate.utc(fromMillis), Ticket.LEVEL))
           .named(new PartyNames(null, new PartyName(counterparty), byName));

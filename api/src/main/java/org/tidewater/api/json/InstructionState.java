@@ -3,6 +3,7 @@ package org.tidewater.api.json;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param matching only for a trade by name, as are the next three
  * @param matchedAmount once it is matched, the cash that settles, which is the seller's figure
  * @param nearMiss in a look-up or a listing, if it is unmatched and an allegement comes near it
+ * @param description only if it came as a sese.023, as does {@code pool}
  */
 public record InstructionState(
     String reference,
@@ -50,7 +52,9 @@ public record InstructionState(
     @Nullable String matchedAmount,
     @Nullable Boolean counterpartyCancelRequested,
     @Nullable NearMiss nearMiss,
-    @Nullable BusinessDay businessDay) {
+    @Nullable BusinessDay businessDay,
+    @Nullable Description description,
+    @Nullable Pool pool) {
 
   /**
    * Its terms as their next amendment, with the priority and the hold that it has now. A wait for a
@@ -79,7 +83,46 @@ public record InstructionState(
     return waiting != null && waiting.legToCome() != null;
   }
 
+  /** A block's state for each message that it was gathered from, or else this one alone. */
+  public List<InstructionState> ofEachPart() {
+    return pool == null || pool.parts() == null
+        ? List.of(this)
+        : pool.parts().stream().map(this::of).toList();
+  }
+
+  /** The same for the message with this reference, if it is one of them. */
+  public InstructionState ofPart(String part) {
+    return pool == null || pool.parts() == null
+        ? this
+        : pool.parts().stream()
+            .filter(one -> one.reference().equals(part))
+            .findAny()
+            .map(this::of)
+            .orElse(this);
+  }
+
+  private InstructionState of(Pool.Part part) {
+    Pool whole = requireNonNull(pool);
+    return copy(
+        part.reference(),
+        status,
+        part.of(requireNonNull(instruction)),
+        null,
+        part.description(),
+        new Pool(whole.id(), whole.size(), null));
+  }
+
   public InstructionState withStatus(InstructionStatus other) {
+    return copy(reference, other, instruction, matchedAmount, description, pool);
+  }
+
+  private InstructionState copy(
+      String reference,
+      InstructionStatus other,
+      @Nullable InstructionRequest instruction,
+      @Nullable String matchedAmount,
+      @Nullable Description description,
+      @Nullable Pool pool) {
     return new InstructionState(
         reference,
         client,
@@ -105,6 +148,8 @@ public record InstructionState(
         matchedAmount,
         counterpartyCancelRequested,
         nearMiss,
-        businessDay);
+        businessDay,
+        description,
+        pool);
   }
 }

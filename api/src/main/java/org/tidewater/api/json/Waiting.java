@@ -52,6 +52,8 @@ public record Waiting(
      */
     NETWORK,
     /** It may have settled in books that were lost, and will end once that is known. */
-    REBUILD
+    REBUILD,
+    /** It is a part of a block, whose other messages have not all come. */
+    POOL
   }
 }

@@ -86,7 +86,9 @@ public final class LostCommand extends LedgerCommand {
     spareProfile(file);
     List<LostRows.Lost> rows = new ArrayList<>();
     for (InstructionState state : lost) {
-      if (state.instruction() != null) {
+      if (state.pool() != null && state.pool().size() != null) {
+        note(state.reference() + " was a part of a pool; claim that, or send it anew under new ids");
+      } else if (state.instruction() != null) {
         rows.add(LostRows.Lost.of(state, loss));
       } else {
         note(state.reference() + " is no trade or transfer, so enter it anew by itself");

@@ -14,8 +14,10 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.Description;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.Pool;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.api.text.Decimals;
 import org.tidewater.api.text.SettlementDay;
@@ -39,6 +41,9 @@ final class InstructionDraft {
 
   private List<String> otherNames = List.of();
   private List<String> codesBeside = List.of();
+  private String descriptionByName = "";
+  private String descriptionByTicket = "";
+  private @Nullable Pool pool;
 
   // What the file says that its quantity counts.
   private boolean countsUnits;
@@ -138,6 +143,23 @@ final class InstructionDraft {
     }
   }
 
+  void describe(Description byName, Description byTicket) {
+    descriptionByName = byName.toLine();
+    descriptionByTicket = byTicket.toLine();
+  }
+
+  String description(InstructionRequest finished) {
+    return finished.goesByName() ? descriptionByName : descriptionByTicket;
+  }
+
+  void joinPool(String id, int size) {
+    pool = new Pool(id, size, null);
+  }
+
+  @Nullable Pool pool() {
+    return pool;
+  }
+
   boolean isInBlock() {
     return Boolean.parseBoolean(get(Column.BLOCK));
   }
@@ -171,6 +193,7 @@ final class InstructionDraft {
     }
     check(Column.REFERENCE, Encoding::refuseGarbled);
     check(Column.REFERENCE, rules::checkReference);
+    checkPool(rules);
     check(Column.SECURITIES_ACCOUNT, rules::checkAccount);
     check(Column.CASH_ACCOUNT, rules::checkAccount);
     check(Column.COMMON_ID, Encoding::refuseGarbled);
@@ -194,6 +217,17 @@ final class InstructionDraft {
     } catch (ApiException e) {
       refuse(Objects.requireNonNullElse(e.error().field(), ""), e.error().message());
       return null;
+    }
+  }
+
+  private void checkPool(ApiRules rules) {
+    try {
+      if (pool != null) {
+        Encoding.refuseGarbled(pool.id());
+        rules.checkReference(pool.id());
+      }
+    } catch (IllegalArgumentException e) {
+      refuse("pool", "Lnkgs/Ref/PoolId is the block's reference: " + e.getMessage());
     }
   }
 

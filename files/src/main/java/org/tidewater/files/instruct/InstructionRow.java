@@ -5,10 +5,12 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.Pool;
 import org.tidewater.api.text.SettlementDay;
 
 /**
@@ -16,12 +18,19 @@ import org.tidewater.api.text.SettlementDay;
  *
  * @param number its first line in a CSV file, or its place among a file's messages, from 1
  * @param statesDeadline false if its deadline follows from its settlement date
+ * @param description as {@link Description#toLine} spells it
+ * @param pool if it is one account's part of a block
  */
-public record InstructionRow(long number, InstructionRequest instruction, boolean statesDeadline) {
+public record InstructionRow(
+    long number,
+    InstructionRequest instruction,
+    boolean statesDeadline,
+    String description,
+    @Nullable Pool pool) {
   private static final Set<InstructionField> USUAL = usual();
 
   public InstructionRow with(InstructionRequest terms) {
-    return new InstructionRow(number, terms, statesDeadline);
+    return new InstructionRow(number, terms, statesDeadline, description, pool);
   }
 
   /** A ledger's refusal of it, under the name of the field that the file has. */
@@ -45,6 +54,10 @@ public record InstructionRow(long number, InstructionRequest instruction, boolea
       if (text != null || USUAL.contains(field)) {
         columns.put(field.title(), Objects.requireNonNullElse(text, ""));
       }
+    }
+    if (pool != null) {
+      columns.put("pool", pool.id());
+      columns.put("pool_size", String.valueOf(pool.size()));
     }
     columns.computeIfPresent(
         InstructionField.SETTLEMENT_DATE.title(),

@@ -156,7 +156,8 @@ final class Sese023 {
       draft.set(Column.COMMON_ID, CommonIds.read(text(Column.COMMON_ID)), Sese023::id);
       set(Column.TRADE_DATE, text -> tradeDay(text, rules));
     });
-    refuseLinks();
+    new Sese023Links(message, draft).read(ignored);
+    draft.describe(Sese023Description.of(message, false), Sese023Description.of(message, true));
     checkValueDate();
     Sese023Elements.check(message, ignored, draft::refuse);
     if (message.all("SttlmParams").isEmpty()) {
@@ -285,17 +286,6 @@ final class Sese023 {
       if (found.find()) {
         draft.refuse(column, "has " + Problems.quote(found.group()) + " after another of its kind");
       }
-    }
-  }
-
-  /** To settle alone what was meant to settle with, before or after another would do harm. */
-  private void refuseLinks() {
-    boolean binding =
-        message.all("Lnkgs").stream()
-            .flatMap(link -> link.all("PrcgPos").stream())
-            .anyMatch(position -> !position.texts("Cd").equals(List.of("INFO")));
-    if (binding) {
-      draft.refuse("linkage", "Lnkgs/PrcgPos must be INFO, as each instruction settles on its own");
     }
   }
 

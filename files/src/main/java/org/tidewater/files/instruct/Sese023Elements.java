@@ -56,7 +56,7 @@ final class Sese023Elements {
               SttlmParams/HldInd SttlmParams/HldInd/Ind SttlmParams/Prty/Nmrc
               SttlmAmt/Amt,CdtDbtInd SttlmAmt/Amt/@Ccy SttlmAmt/ValDt/Dt,DtTm
               """)
-          // References. Sese023 judges a link's PrcgPos.
+          // References. Sese023Links judges the links and the counts.
           .passOver(
               """
               Id/CreDtTm MsgOrgtr MsgRcpt NbCounts Lnkgs/PrcgPos,MsgNb,Ref,RefOwnr

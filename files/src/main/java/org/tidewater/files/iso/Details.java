@@ -1,12 +1,14 @@
 package org.tidewater.files.iso;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.BusinessDay;
+import org.tidewater.api.json.Description;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Side;
@@ -24,10 +26,15 @@ record Details(
     InstructionRequest instruction,
     @Nullable String settlementDate,
     @Nullable BusinessDay day,
+    Description description,
+    @Nullable String poolId,
     Market market) {
   /** Only for a trade or a transfer. */
   Details(InstructionState state, Market market) {
-    this(asMatched(state), settlementDate(state, market), state.businessDay(), market);
+    this(asMatched(state), settlementDate(state, market), state.businessDay(),
+        requireNonNullElse(state.description(), Description.NONE),
+        state.pool() == null ? null : Aliases.reference(state.pool().id()),
+        market);
   }
 
   /** Within the tolerance, a buyer pays the seller's figure and not its own. */
@@ -52,7 +59,7 @@ record Details(
 
   /** The same terms for a part of it. */
   Details of(InstructionRequest part) {
-    return new Details(part, settlementDate, day, market);
+    return new Details(part, settlementDate, day, description, poolId, market);
   }
 
   void writeParties(Writer out) {
@@ -65,9 +72,22 @@ record Details(
     return instruction.currency() == null ? "FREE" : "APMT";
   }
 
-  /** The element is required, but a ledger keeps only terms: a repo's leg looks like any sale. */
-  static void writeTransactionType(Writer out) {
-    out.proprietary("SttlmParams/SctiesTxTp/Prtry", "UNKN");
+  /** The element is required, and only a sese.023 states it. */
+  void writeTransactionType(Writer out, String path) {
+    if (description.transactionType() == null) {
+      out.proprietary(path + "/Prtry", "UNKN");
+    } else {
+      out.put(path + "/Cd", description.transactionType());
+    }
+  }
+
+  @Nullable String commonId() {
+    String id = instruction.commonId() != null ? instruction.commonId() : description.commonId();
+    return id == null ? null : Aliases.reference(id);
+  }
+
+  @Nullable String tradeDate() {
+    return instruction.tradeDate() != null ? instruction.tradeDate() : description.tradeDate();
   }
 
   void writeSettlementDate(Writer out, String path) {

@@ -42,9 +42,13 @@ public final class Sese024 {
         state.reference(),
         () -> {
           // A cash payment has no TxDtls in which its ticket could travel.
-          processing(out, state, instruction.isin() == null ? ticket : null);
-          matching(out, state, instruction);
-          settlement(out, state, now, market);
+          if (state.waiting() != null && state.waiting().cause() == Waiting.Cause.POOL) {
+            out.status("PrcgSts/PdgPrcg", OTHER, state.waiting().text());
+          } else {
+            processing(out, state, instruction.isin() == null ? ticket : null);
+            matching(out, state, instruction);
+            settlement(out, state, now, market);
+          }
           if (instruction.isin() != null) {
             out.group("TxDtls", () -> details(out, new Details(state, market), ticket));
           }
@@ -128,7 +132,11 @@ public final class Sese024 {
     if (state.status() == InstructionStatus.CANCELLED) {
       out.status("PrcgSts/Canc", "CANI", null);
     } else if (state.status() == InstructionStatus.EXPIRED) {
-      out.status("PrcgSts/Canc", "CANS", "it did not settle by its deadline");
+      boolean lackedParts = state.pool() != null && state.pool().size() != null;
+      out.status(
+          "PrcgSts/Canc",
+          "CANS",
+          lackedParts ? "its pool was not complete in time" : "it did not settle by its deadline");
     } else if (state.status() == InstructionStatus.LOST) {
       out.status("PrcgSts/Canc", "CANS", "lost: it was open when the ledger lost work");
     } else if (state.cancelRequested() && state.waiting() != null && !state.isDecided()) {
@@ -220,6 +228,7 @@ public final class Sese024 {
             case OWN_SECURITIES -> "LACK";
             case OWN_CASH -> "MONY";
             case HOLD, APPROVAL -> "PREA";
+            case POOL -> "LINK";
             case SETTLEMENT_DATE -> lastFail == null ? "FUTU" : overnight(lastFail);
             case OTHER_SIDE, NETWORK, REBUILD ->
                 state.settlesFrom() != null && details.isBeforeItsDate(now) ? "FUTU" : OTHER;
@@ -249,14 +258,19 @@ public final class Sese024 {
 
   private static void details(Writer out, Details details, @Nullable String ticket) {
     InstructionRequest instruction = details.instruction();
+    out.put("TradId", details.description().tradeId());
+    out.put("UnqTxIdr", details.description().uniqueTransactionId());
+    out.put("PoolId", details.poolId());
     out.account("SfkpgAcct", instruction.securitiesAccount());
     out.put("FinInstrmId/ISIN", instruction.isin());
     details.writeQuantity(out, "SttlmQty/Qty");
     details.writeCash(out, "SttlmAmt");
     details.writeSettlementDate(out, "SttlmDt");
+    out.put("TradDt/Dt/Dt", details.tradeDate());
     out.put("SctiesMvmntTp", details.movement());
     out.put("Pmt", details.payment());
-    Details.writeTransactionType(out);
+    out.codes("SttlmParams/SttlmTxCond", details.description().settlementConditions());
+    details.writeTransactionType(out, "SttlmParams/SctiesTxTp");
     out.put("SttlmInstrPrcgAddtlDtls", ticket);
   }
 
@@ -264,6 +278,9 @@ public final class Sese024 {
     String field = Objects.requireNonNullElse(named, "").replaceAll("_allocations.*", "_account");
     return switch (field) {
       case "reference" -> "REFE";
+      case "trade_date" -> "DTRD";
+      case "common_id" -> "IIND";
+      case "pool", "linkage" -> "INVL";
       case "securities_account" -> "SAFE";
       case "cash_account" -> "CASH";
       case "deadline", "settlement_date" -> code == ErrorCode.DEADLINE_TOO_NEAR ? "LATE" : "DDAT";

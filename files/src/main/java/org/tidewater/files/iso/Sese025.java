@@ -2,6 +2,7 @@ package org.tidewater.files.iso;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Share;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.Pool;
 import org.tidewater.files.Shares;
 
 /** Writes the confirmation that securities have settled. A block has one for each account. */
@@ -34,33 +36,86 @@ public final class Sese025 {
 
   /** Only for what it {@link #confirms}. */
   public static void write(Writer out, InstructionState state, Market market) {
+    sharesOf(state, market).forEach(one -> confirm(out, state, one.details(), one.allocation()));
+  }
+
+  /** For one of the messages that a block was gathered from. */
+  public static void writePart(Writer out, InstructionState block, String part, Market market) {
+    sharesOf(block, market).stream()
+        .filter(one -> one.details().instruction().reference().equals(part))
+        .forEach(one -> confirm(out, block, one.details(), one.allocation()));
+  }
+
+  /**
+   * What one message confirms.
+   *
+   * @param allocation names a part of a block, among all of this client's
+   */
+  record Confirmed(Details details, @Nullable String allocation) {}
+
+  static List<Confirmed> sharesOf(InstructionState state, Market market) {
     Details whole = new Details(state, market);
     List<Share> securities = whole.instruction().securitiesAllocations();
-    if (securities == null) {
-      confirm(out, state, whole, null);
-      return;
+    if (state.pool() != null && state.pool().parts() != null) {
+      return sharesOfPool(state, market);
+    } else if (securities == null) {
+      return List.of(new Confirmed(whole, null));
     }
     List<Share> cash = cashOf(securities, state, market);
     String accrued = whole.instruction().accruedInterest();
     List<Share> interest =
         accrued == null ? List.of() : Shares.spread(new Share(SEVERAL, accrued), securities);
+    List<Confirmed> shares = new ArrayList<>();
     for (int place = 0; place < securities.size(); place++) {
       Share own = securities.get(place);
       Share paid = cash.isEmpty() ? null : cash.get(place);
-      InstructionRequest part =
-          whole
-              .instruction()
-              .with(InstructionField.SECURITIES_ACCOUNT, own.account())
-              .with(InstructionField.QUANTITY, own.amount())
-              .with(InstructionField.AMOUNT, paid == null ? null : paid.amount())
-              .with(
-                  InstructionField.CASH_ACCOUNT,
-                  paid == null || paid.account().equals(SEVERAL) ? null : paid.account())
-              .with(
-                  InstructionField.ACCRUED_INTEREST,
-                  interest.isEmpty() ? null : interest.get(place).amount());
-      confirm(out, state, whole.of(part), Aliases.of(part.reference() + "\n" + own.account()));
+      Pool.Part part =
+          new Pool.Part(
+              state.reference(),
+              own.account(),
+              own.amount(),
+              paid == null || paid.account().equals(SEVERAL) ? null : paid.account(),
+              paid == null ? null : paid.amount(),
+              interest.isEmpty() ? null : interest.get(place).amount(),
+              null);
+      shares.add(inBlock(state, whole.of(part.of(whole.instruction()))));
     }
+    return shares;
+  }
+
+  private static Confirmed inBlock(InstructionState block, Details part) {
+    return new Confirmed(
+        part, Aliases.of(block.reference() + "\n" + part.instruction().securitiesAccount()));
+  }
+
+  /** Parts that share a cash account share what was booked to it, by the amounts that they gave. */
+  private static List<Confirmed> sharesOfPool(InstructionState block, Market market) {
+    List<Details> parts = block.ofEachPart().stream().map(one -> new Details(one, market)).toList();
+    if (block.matchedAmount() == null) {
+      return parts.stream().map(part -> inBlock(block, part)).toList();
+    }
+    Map<String, List<Share>> stated = new HashMap<>();
+    for (Details part : parts) {
+      InstructionRequest terms = part.instruction();
+      stated
+          .computeIfAbsent(requireNonNull(terms.cashAccount()), _ -> new ArrayList<>())
+          .add(new Share(terms.reference(), requireNonNull(terms.amount())));
+    }
+    Map<String, String> paid = new HashMap<>();
+    for (Share booked : market.cashAt(requireNonNull(block.instruction()), block.matchedAmount())) {
+      List<Share> payers = requireNonNull(stated.get(booked.account()));
+      List<Share> amounts = Shares.spread(booked, payers);
+      for (int place = 0; place < payers.size(); place++) {
+        paid.put(payers.get(place).account(), amounts.get(place).amount());
+      }
+    }
+    return parts.stream()
+        .map(part -> {
+          InstructionRequest terms = part.instruction();
+          String amount = paid.getOrDefault(terms.reference(), "0");
+          return inBlock(block, part.of(terms.with(InstructionField.AMOUNT, amount)));
+        })
+        .toList();
   }
 
   /** The cash that goes with each securities allocation, or none for a free delivery. */
@@ -86,7 +141,6 @@ public final class Sese025 {
             .toList();
   }
 
-  /** {@code allocation} names a part of a block, among all of this client's. */
   private static void confirm(
       Writer out, InstructionState state, Details details, @Nullable String allocation) {
     InstructionRequest terms = details.instruction();
@@ -98,18 +152,22 @@ public final class Sese025 {
           out.put("TxIdDtls/AcctSvcrTxId", allocation);
           out.put("TxIdDtls/SctiesMvmntTp", details.movement());
           out.put("TxIdDtls/Pmt", details.payment());
-          out.put("TxIdDtls/CmonId", shortened(terms.commonId(), Aliases.MAX_ID_LENGTH));
-          out.put("TxIdDtls/PoolId", allocation == null ? null : details.reference());
-          out.put("TradDtls/TradDt/Dt/Dt", terms.tradeDate());
+          out.put("TxIdDtls/CmonId", details.commonId());
+          out.put("TxIdDtls/PoolId", allocation == null ? null : Aliases.reference(state.reference()));
+          out.put("TradDtls/TradId", details.description().tradeId());
+          out.put("TradDtls/UnqTxIdr", details.description().uniqueTransactionId());
+          out.put("TradDtls/TradDt/Dt/Dt", details.tradeDate());
           details.writeSettlementDate(out, "TradDtls/SttlmDt");
           out.put("TradDtls/FctvSttlmDt/Dt/DtTm", state.finishedAt());
+          out.codes("TradDtls/TradTxCond", details.description().tradeConditions());
           out.put("FinInstrmId/ISIN", terms.isin());
           details.writeQuantity(out, "QtyAndAcctDtls/SttldQty/Qty");
           out.account("QtyAndAcctDtls/SfkpgAcct", terms.securitiesAccount());
           out.put(
               "QtyAndAcctDtls/CshAcct/Prtry",
               shortened(terms.cashAccount(), Aliases.MAX_CASH_ID_LENGTH));
-          Details.writeTransactionType(out);
+          details.writeTransactionType(out, "SttlmParams/SctiesTxTp");
+          out.codes("SttlmParams/SttlmTxCond", details.description().settlementConditions());
           out.put("SttlmParams/BlckTrad/Cd", allocation == null ? null : "BLCH");
           details.writeParties(out);
           details.writeCash(out, "SttldAmt");

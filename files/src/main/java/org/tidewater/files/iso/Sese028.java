@@ -1,6 +1,7 @@
 package org.tidewater.files.iso;
 
 import org.tidewater.api.json.Allegement;
+import org.tidewater.api.json.Description;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest.Side;
 
@@ -22,6 +23,8 @@ public final class Sese028 {
             alleged.acceptance(alleged.id(), null).with(InstructionField.SIDE, theirs),
             alleged.settlementDate(),
             null,
+            Description.NONE,
+            null,
             market);
     out.document(
         VERSION,
@@ -39,7 +42,7 @@ public final class Sese028 {
           }
           out.put("FinInstrmId/ISIN", isin);
           details.writeQuantity(out, "QtyAndAcctDtls/SttlmQty");
-          Details.writeTransactionType(out);
+          details.writeTransactionType(out, "SttlmParams/SctiesTxTp");
           out.party(
               theirs == Side.DELIVER ? "DlvrgSttlmPties/Pty1" : "RcvgSttlmPties/Pty1",
               alleged.counterparty());

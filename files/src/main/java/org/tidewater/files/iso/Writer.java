@@ -120,6 +120,13 @@ public final class Writer {
     }
   }
 
+  /** An element for each code. Writes nothing for null. */
+  void codes(String path, @Nullable List<String> codes) {
+    if (codes != null) {
+      codes.forEach(code -> group(path, () -> put("Cd", code)));
+    }
+  }
+
   /** {@code path} ends in the choice between a number of units and a face amount. */
   void quantity(String path, boolean isFaceAmount, @Nullable String quantity) {
     put(path + (isFaceAmount ? "/FaceAmt" : "/Unit"), quantity);

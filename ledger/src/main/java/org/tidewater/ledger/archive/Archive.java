@@ -128,6 +128,21 @@ public final class Archive {
     return register.latestRefusal(subject);
   }
 
+  /** Keeps a subject's one note for good. */
+  public void addNote(Subject subject, String text) {
+    register.addNote(subject, text);
+  }
+
+  public @Nullable String noteOn(Subject subject) {
+    return register.noteOn(subject);
+  }
+
+  /** Records a trade or a transfer that has ended before it had a party. */
+  public void addUnstarted(ClientId id, Order.Settle order, Ending ending) {
+    trails.include(order);
+    add(id, ending);
+  }
+
   /** Gives out a number above all that this client may have seen, even in books that were lost. */
   public long numberRefusal(ClientId id) {
     Client client = clients.called(id);

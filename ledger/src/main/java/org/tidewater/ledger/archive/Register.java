@@ -5,6 +5,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.index.PageIndex;
+import org.tidewater.ledger.tape.Compact;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.FrozenTape;
 import org.tidewater.ledger.tape.Tape;
@@ -57,6 +58,18 @@ final class Register {
     subject.write(scratch);
     refusal.write(scratch.writeVarint(refusal.count()));
     index.add(keys.of(subject, refusal.count()), tape.append(scratch));
+  }
+
+  void addNote(Subject subject, String text) {
+    scratch.clear();
+    subject.write(scratch);
+    Compact.writeText(text, scratch);
+    index.add(keys.of(subject, 0), tape.append(scratch));
+  }
+
+  @Nullable String noteOn(Subject subject) {
+    return find(
+        keys.of(subject, 0), record -> subject.begins(record) ? Compact.readText(record) : null);
   }
 
   /** Takes ever longer strides until it has passed the latest, and then ever shorter. */

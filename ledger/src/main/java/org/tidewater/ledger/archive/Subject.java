@@ -103,6 +103,11 @@ public record Subject(int kind, String owner, String text) {
     return new Subject(42, sender.value(), digest);
   }
 
+  /** A reference as that of a pool's part. It has a note, and no refusals. */
+  public static Subject part(ClientId client, Reference reference) {
+    return new Subject(43, client.value(), reference.composed());
+  }
+
   public static Subject child(LedgerName child) {
     return new Subject(4, "", child.value());
   }

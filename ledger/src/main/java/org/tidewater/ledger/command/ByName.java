@@ -12,16 +12,8 @@ import org.tidewater.protocol.wire.ByteWriter;
  * @param amendment 0 at first. It replaces the unmatched instruction with its reference and a lower
  *     number
  * @param allegement the {@link Allegement#id} that it accepts, or 0
- * @param priorityRevision as an amendment's sender saw it. A priority that was set since then
- *     stays. This is no term, so a copy need not repeat it
  */
-public record ByName(
-    @Nullable CommonId commonId,
-    int tradeDay,
-    int amendment,
-    long allegement,
-    Revision priorityRevision) {
-  private static final int AMENDMENT_BITS = 10;
+public record ByName(@Nullable CommonId commonId, int tradeDay, int amendment, long allegement) {
   public static final int LAST_TRADE_DAY = 0xffff;
   public static final int LAST_AMENDMENT = 999;
   public static final ByName PLAIN = new ByName(null, 0, 0, 0);
@@ -35,26 +27,17 @@ public record ByName(
     }
   }
 
-  public ByName(@Nullable CommonId commonId, int tradeDay, int amendment, long allegement) {
-    this(commonId, tradeDay, amendment, allegement, Revision.ANY);
-  }
-
   void write(ByteWriter out) {
     Compact.writeText(commonId == null ? "" : commonId.value(), out);
-    out.writeVarint(tradeDay)
-        .writeVarint(amendment | (priorityRevision.number() + 1) << AMENDMENT_BITS)
-        .writeVarint(allegement);
+    out.writeVarint(tradeDay).writeVarint(amendment).writeVarint(allegement);
   }
 
   static ByName read(ByteReader in) {
     String id = Compact.readText(in);
-    int tradeDay = (int) in.readVarint();
-    long amendment = in.readVarint();
     return new ByName(
         id.isEmpty() ? null : new CommonId(id),
-        tradeDay,
-        (int) amendment & ((1 << AMENDMENT_BITS) - 1),
-        in.readVarint(),
-        new Revision((amendment >>> AMENDMENT_BITS) - 1));
+        (int) in.readVarint(),
+        (int) in.readVarint(),
+        in.readVarint());
   }
 }

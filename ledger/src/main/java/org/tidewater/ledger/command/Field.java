@@ -44,5 +44,6 @@ public enum Field {
   RULE_REVISION,
   EDITION,
   DECIMALS,
-  KIND
+  KIND,
+  POOL
 }

@@ -13,11 +13,11 @@ import org.tidewater.protocol.value.Tree;
 /**
  * An instruction as its client sees it.
  *
- * @param hash absent for moves, issuance and redemption
+ * @param hash absent for moves, issuance and redemption, and while it waits for its pool
  * @param dueMillis while LOCKED, the time after which it is overdue; otherwise 0
  * @param event the number of its outcome among this client's events, from 1; 0 until it has one
  * @param finishedMillis the log's time of its outcome; 0 until it has one
- * @param timeline absent where the hash is
+ * @param timeline absent for moves, issuance and redemption
  * @param standing absent once it has its outcome
  * @param match absent unless it goes by name
  * @param takersDate one that only a ticket's taker stated, and told its issuer under 0.5.0
@@ -157,6 +157,7 @@ public record Instruction(
     Set<Tree> trees = EnumSet.noneOf(Tree.class);
     boolean active = status == Status.LOCKED || status == Status.SHORT || status == Status.PENDING;
     if (active
+        && hash != null
         && !(isDecided() && isOverdue(nowMillis))
         && order instanceof Order.Settle settle
         && settle.scope().stepsUp() != 0) {

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.command;
 
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +51,6 @@ public sealed interface Order {
    * @param held whether it starts on hold
    * @param level the {@link Ticket#level} at which it was instructed, so that its ticket never
    *     changes
-   * @param accruedUnits the part of a trade's cash that is accrued interest, or 0. It stays in this
-   *     ledger
    */
   record Settle(
       Side side,
@@ -65,7 +64,7 @@ public sealed interface Order {
       boolean held,
       PartyNames names,
       int level,
-      long accruedUnits)
+      Remarks remarks)
       implements Order {
     /** No calendar carries an unmatched instruction further past its date. */
     public static final int MOST_DAYS_LATE = 180;
@@ -84,12 +83,17 @@ public sealed interface Order {
         throw new IllegalArgumentException(
             "an instruction has a securities leg, a cash leg or both");
       }
+      long accruedUnits = remarks.accruedUnits();
       if (accruedUnits != 0
           && (securities == null
               || cash == null
               || accruedUnits < 0
               || accruedUnits >= cash.units())) {
         throw new IllegalArgumentException("accrued interest is a part of a trade's amount");
+      }
+      if (remarks.pool() != null
+          && (securities == null || (names.byName() != null && names.byName().amendment() > 0))) {
+        throw new IllegalArgumentException("a pool's part has securities, and is no amendment");
       }
       checkPriority(priority);
       boolean isBare = names.equals(PartyNames.NONE) && (ticket == null || ticket.level() == 0);
@@ -98,7 +102,7 @@ public sealed interface Order {
       }
     }
 
-    /** One with no accrued interest, and a deadline as {@link Until#decode} reads it. */
+    /** One with no remarks, and a deadline as {@link Until#decode} reads it. */
     public Settle(
         Side side,
         @Nullable Split securities,
@@ -123,7 +127,7 @@ public sealed interface Order {
           held,
           names,
           level,
-          0);
+          Remarks.NONE);
     }
 
     /** One that is to settle as soon as it can. */
@@ -162,7 +166,27 @@ public sealed interface Order {
     }
 
     public Settle withAccrued(long units) {
-      return with(copy -> copy.accruedUnits = units);
+      return remarked(remarks.withAccrued(units));
+    }
+
+    public long accruedUnits() {
+      return remarks.accruedUnits();
+    }
+
+    public Settle remarked(Remarks other) {
+      return with(copy -> copy.remarks = other);
+    }
+
+    /** As an amendment of that order, whose description stands unless this has its own. */
+    public Settle amending(Settle earlier) {
+      boolean hasSameShares =
+          Objects.equals(securities, earlier.securities) && Objects.equals(cash, earlier.cash);
+      return remarks.description().isEmpty()
+          ? remarked(
+              remarks.described(
+                  earlier.remarks.description(),
+                  hasSameShares ? earlier.remarks.parts() : PartList.NONE))
+          : this;
     }
 
     public Settle withDeadline(Deadline other) {
@@ -244,7 +268,7 @@ public sealed interface Order {
     /** Also the same before and after its ledger has added its route's level. */
     @Override
     public Settle simplified() {
-      Settle terms = amendment() == 0 ? this : named(names.seeing(Revision.ANY));
+      Settle terms = remarks.isOnlyTerms() ? this : remarked(remarks.terms());
       return (level != Ticket.LEVEL ? terms.atLevel(Ticket.LEVEL) : terms)
           .rescaled(Asset::inWholeUnits);
     }

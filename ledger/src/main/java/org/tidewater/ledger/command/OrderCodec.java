@@ -1,6 +1,7 @@
 package org.tidewater.ledger.command;
 
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.table.Damage;
 import org.tidewater.ledger.tape.Compact;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
@@ -52,21 +53,23 @@ public final class OrderCodec {
       boolean held,
       SettlementDate date,
       PartyNames names,
-      long accruedUnits,
+      Remarks remarks,
       boolean endsWithItsDay) {
     private static final int HELD = 1;
     private static final int ACCRUES = 2;
     private static final int ENDS_WITH_ITS_DAY = 4;
+    private static final int REMARKS = 8;
 
     static final Options USUAL =
-        new Options(Scope.NETWORK, 0, false, SettlementDate.NONE, PartyNames.NONE, 0, false);
+        new Options(Scope.NETWORK, 0, false, SettlementDate.NONE, PartyNames.NONE, Remarks.NONE, false);
 
     void write(int level, ByteWriter out) {
       scope.write(out);
       out.writeByte(priority)
           .writeByte(
               (held ? HELD : 0)
-                  | (accruedUnits == 0 ? 0 : ACCRUES)
+                  | (remarks.accruedUnits() == 0 ? 0 : ACCRUES)
+ | (remarks.isOnlyTerms() ? 0 : REMARKS)
                   | (endsWithItsDay ? ENDS_WITH_ITS_DAY : 0));
       if (level > 0) {
         date.write(out);
@@ -74,9 +77,20 @@ public final class OrderCodec {
       } else {
         Compact.writeNumber(date.encodedMillis(), out);
       }
-      if (accruedUnits != 0) {
-        out.writeVarint(accruedUnits);
+      if (remarks.accruedUnits() != 0) {
+        out.writeVarint(remarks.accruedUnits());
       }
+      if (!remarks.isOnlyTerms()) {
+        remarks.writeRest(out);
+      }
+    }
+
+    private static Remarks readRemarks(int flags, ByteReader in) {
+      long accruedUnits = has(flags, ACCRUES) ? in.readVarint() : 0;
+      if (has(flags, REMARKS)) {
+        return Remarks.readRest(accruedUnits, in);
+      }
+      return accruedUnits == 0 ? Remarks.NONE : Remarks.NONE.withAccrued(accruedUnits);
     }
 
     static Options read(int level, ByteReader in) {
@@ -89,7 +103,7 @@ public final class OrderCodec {
           has(flags, HELD),
           level > 0 ? SettlementDate.read(in) : SettlementDate.utc(Compact.readNumber(in)),
           level > 0 ? PartyNames.read(in) : PartyNames.NONE,
-          has(flags, ACCRUES) ? in.readVarint() : 0,
+          readRemarks(flags, in),
           has(flags, ENDS_WITH_ITS_DAY));
     }
   }
@@ -106,6 +120,14 @@ public final class OrderCodec {
       case Order.Issue issue -> write(issue.account(), issue.leg(), out.writeByte(ISSUE));
       case Order.Redeem redeem -> write(redeem.account(), redeem.leg(), out.writeByte(REDEEM));
     }
+  }
+
+  /** A checksum of what it asks for, which tells a copy from another request. */
+  public static int contentOf(Order order) {
+    ByteWriter out = new ByteWriter();
+    Order plain = order instanceof Order.Settle settle ? settle.withUtcTimes() : order;
+    write(plain.simplified(), out);
+    return Damage.checksum(out.toArray(), 0, out.size());
   }
 
   /** For a record that has the hash, from which a ticket that only repeats the terms follows. */
@@ -138,11 +160,11 @@ public final class OrderCodec {
               var held,
               var names,
               var level,
-              var accruedUnits) -> {
+              var remarks) -> {
         Deadline deadline = until.deadline();
         Options options =
             new Options(
-                scope, priority, held, date, names, accruedUnits, until instanceof Until.EndOfDay);
+                scope, priority, held, date, names, remarks, until instanceof Until.EndOfDay);
         int flags =
             SETTLE
                 | (side == Side.RECEIVE ? RECEIVES : 0)
@@ -249,7 +271,7 @@ public final class OrderCodec {
             options.held,
             options.names,
             level,
-            options.accruedUnits);
+            options.remarks);
     return has(flags, MATCHING_TICKET)
         ? order.withTicket(order.ticketFor(HashLock.read(in)))
         : order;

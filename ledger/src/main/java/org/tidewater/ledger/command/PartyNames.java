@@ -50,21 +50,6 @@ public record PartyNames(
     return new PartyNames(party, counterparty, byName, ledgers, key);
   }
 
-  /** With this as its {@link ByName#priorityRevision}, if it is an amendment. */
-  public PartyNames seeing(Revision priority) {
-    if (byName == null || byName.amendment() == 0 || byName.priorityRevision().equals(priority)) {
-      return this;
-    }
-    ByName seen =
-        new ByName(
-            byName.commonId(),
-            byName.tradeDay(),
-            byName.amendment(),
-            byName.allegement(),
-            priority);
-    return new PartyNames(party, counterparty, seen, ledgers, replyKey);
-  }
-
   int partyDigest(HashLock salt) {
     PartyName name = party == null && ledgers != null ? ledgers.own() : party;
     return name == null ? Ticket.UNNAMED : name.digest(salt);

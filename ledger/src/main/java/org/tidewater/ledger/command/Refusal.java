@@ -168,9 +168,15 @@ public enum Refusal {
   REFERENCE_REFUSED(
       "this reference was used up when a different request was refused under it; use a new one, or for an instruction send after_refusal"),
   REFERENCE_CONTROLLED(
-      "this reference was used up by a cancel, a hold, a release or a priority that could otherwise act on this instruction, or by an amendment from before an upgrade"),
+      "this reference was used up by a cancel, a hold, a release or a priority that could otherwise act on this instruction, by a pool, or by an amendment from before an upgrade"),
   NAMES_DIFFER(
       "this instruction was accepted with its parties named otherwise, and stands as it was first sent; to change them, cancel it and use a new reference"),
+  POOL_DIFFERS("this differs from the parts of its pool that have come"),
+  POOL_HAS_ACCOUNT("another part of its pool has this account"),
+  POOL_CLOSED("this pool is complete or has ended, or its id is in use as a reference"),
+  POOL_INCOMPLETE(
+      "its pool is not complete, so it can only be cancelled; a block starts on hold if any part does"),
+  PART_OF_BLOCK("it is a part of a block, which is controlled whole, under its pool's id"),
   INVALID_ITEM("the item is invalid"),
   WHICH_CREDENTIAL(
       "nothing was revoked: an earlier revocation gave this name alone, and this may be a late copy of it; give the listed issued_at"),

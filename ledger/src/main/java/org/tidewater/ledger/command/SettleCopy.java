@@ -14,7 +14,7 @@ final class SettleCopy {
   boolean held;
   PartyNames names;
   int level;
-  long accruedUnits;
+  Remarks remarks;
 
   SettleCopy(Order.Settle original) {
     this.original = original;
@@ -25,7 +25,7 @@ final class SettleCopy {
     held = original.held();
     names = original.names();
     level = original.level();
-    accruedUnits = original.accruedUnits();
+    remarks = original.remarks();
   }
 
   Order.Settle toOrder() {
@@ -41,6 +41,6 @@ final class SettleCopy {
         held,
         names,
         level,
-        accruedUnits);
+        remarks);
   }
 }

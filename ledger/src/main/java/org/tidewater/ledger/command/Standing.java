@@ -90,6 +90,8 @@ public record Standing(
     /** It waits for approval, and has a hold of its client's that outlasts that. */
     APPROVAL_AND_HOLD,
     /** It is held, and cannot be released while its counterparty has no card. */
-    NO_CARD
+    NO_CARD,
+    /** It is a part of a block whose other parts have not all come. */
+    POOL
   }
 }

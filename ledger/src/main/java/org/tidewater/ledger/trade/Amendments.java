@@ -71,7 +71,7 @@ record Amendments(Parties parties, PastRefusals refusals) {
     Order.Settle before = old.order();
     int original = before.amendment() == 0 ? PastRefusals.contentOf(before) : old.original();
     HoldState hold = order.held() ? old.hold().heldBy(sender) : old.hold();
-    Revision seen = requireNonNull(order.byName()).priorityRevision();
+    Revision seen = order.remarks().priorityRevision();
     boolean setsPriority = seen.equals(Revision.ANY) || seen.equals(old.priorityRevision());
     Inheritance inheritance =
         new Inheritance(
@@ -87,7 +87,7 @@ record Amendments(Parties parties, PastRefusals refusals) {
     return parties
         .arrivals()
         .startByName(
-            request,
+            request.with(order.amending(before)),
             needsApproval ? hold.awaitingApproval(sender) : hold,
             original,
             age,

@@ -35,6 +35,7 @@ import org.tidewater.ledger.oversight.Oversight;
 import org.tidewater.ledger.oversight.Proposals;
 import org.tidewater.ledger.oversight.Sender;
 import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.pool.Pools;
 import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.rulebook.InstrumentList;
@@ -59,6 +60,7 @@ public final class Reception implements Clerk {
   private final Intake intake;
   private final Controls controls;
   private final Oversight oversight;
+  private final Pools pools;
 
   public Reception(
       Context context,
@@ -83,6 +85,7 @@ public final class Reception implements Clerk {
     parties.consult(oversight);
     Vetting vetting = new Vetting(context, book, parties, archive, credentials);
     this.references = new References(context, parties, archive, refusals, amendments);
+    this.pools = new Pools(context, archive, journal, oversight, this, references::lookUp);
     this.claims = new Claims(context, parties, archive, references, vetting);
     this.intake =
         new Intake(
@@ -173,11 +176,11 @@ public final class Reception implements Clerk {
   private Result oversee(Command.Request request) {
     return switch (request) {
       case Command.Instruct sent ->
-          oversight.serve(sent, Sender.fromFile(sent.client(), Rights.TRADER));
+          pools.serve(sent, Sender.fromFile(sent.client(), Rights.TRADER));
       case Access.Signed signed -> serveSigned(signed);
       case Access.FromFile sent ->
-          oversight.serve(sent.request(), Sender.fromFile(sent.client(), sent.rights()));
-      default -> oversight.serve(request, Sender.SERVER);
+          pools.serve(sent.request(), Sender.fromFile(sent.client(), sent.rights()));
+      default -> pools.serve(request, Sender.SERVER);
     };
   }
 
@@ -210,7 +213,7 @@ public final class Reception implements Clerk {
     Grant signer = requireNonNull(credentials.find(signed.signer())).grant();
     return refused != null && signed.request() instanceof Control control
         ? controls.unknown(control, signer.client())
-        : oversight.serve(signed.request(), Sender.of(signer));
+        : pools.serve(signed.request(), Sender.of(signer));
   }
 
   @Override
@@ -244,6 +247,10 @@ public final class Reception implements Clerk {
     return lifts ? controls.lift(row) : Result.DONE;
   }
 
+  public Pools pools() {
+    return pools;
+  }
+
   public LostWork lostWork() {
     return lostWork;
   }
@@ -258,7 +265,7 @@ public final class Reception implements Clerk {
 
   public @Nullable Instruction lookUp(
       ClientId client, Reference reference, Abridgement abridgement) {
-    return references.lookUp(client, reference, abridgement);
+    return pools.lookUp(client, reference, abridgement);
   }
 
   public Instruction withNearMiss(ClientId client, Instruction view, Subtree viewer) {
@@ -274,6 +281,7 @@ public final class Reception implements Clerk {
   public boolean paces(Command.Request request, long nowMillis) {
     return Access.unsigned(request) instanceof Command.Instruct instruct
         && instruct.order() instanceof Order.Settle order
+        && order.remarks().pool() == null
         && parties.pacer().paces(parties.days().timed(order, nowMillis), nowMillis);
   }
 
@@ -309,7 +317,7 @@ public final class Reception implements Clerk {
     if (answer == null) {
       answer = oversight.rehearse(instruct, nowMillis);
     }
-    return answer != null ? answer : intake.rehearse(instruct, nowMillis);
+    return answer != null ? answer : pools.rehearse(instruct, intake.rehearse(instruct, nowMillis));
   }
 
   /** Why it would refuse every new instruction, or null if it would not. */

@@ -6,6 +6,7 @@ import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Remarks;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -17,6 +18,7 @@ import org.tidewater.protocol.wire.ByteWriter;
 public final class Secrets {
   private static final String HMAC = "HmacSHA256";
   private static final int OF_AN_INSTRUCTION = 1;
+  private static final int OF_A_POOL = 2;
 
   private final Mac mac;
   private final ByteWriter fields = new ByteWriter();
@@ -33,11 +35,14 @@ public final class Secrets {
   /** No account counts, or two splits of one trade would give different bytes outside. */
   public synchronized Secret of(ClientId client, Reference reference, Order.Settle order) {
     ByName byName = order.byName();
+    Remarks.Pool pool = order.remarks().pool();
     fields.clear();
-    client.write(fields.writeByte(OF_AN_INSTRUCTION));
-    fields.writeString(reference.composed()).writeEnum(order.side());
-    fields.writeNullable(order.securities(), (split, out) -> split.leg().simplified().write(out));
-    fields.writeNullable(order.cash(), (split, out) -> split.leg().write(out));
+    client.write(fields.writeByte(pool == null ? OF_AN_INSTRUCTION : OF_A_POOL));
+    fields.writeString((pool == null ? reference : pool.id()).composed()).writeEnum(order.side());
+    if (pool == null) { // A part's amounts are its split. Its block's secret takes in the totals.
+      fields.writeNullable(order.securities(), (split, out) -> split.leg().simplified().write(out));
+      fields.writeNullable(order.cash(), (split, out) -> split.leg().write(out));
+    }
     order.deadline().write(fields);
     fields.writeInt(byName == null ? 0 : byName.amendment());
     mac.update(fields.view());

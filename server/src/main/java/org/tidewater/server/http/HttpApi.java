@@ -139,9 +139,7 @@ public final class HttpApi {
   Body expect(Request request, Reply reply) {
     Caller caller = request.caller();
     return switch (request.endpoint()) {
-      case UPLOAD ->
-          new Upload(request, reply, uploadStarts, writes.instructions.commands(request));
-      case CLAIM_FILE -> new Upload(request, reply, uploadStarts, writes.claims.commands(request));
+      case UPLOAD, CLAIM_FILE -> new Upload(request, reply, uploadStarts, writes.ofRows(request));
       default -> new ShortBody(caller.quota(), body -> read(request, body, reply));
     };
   }

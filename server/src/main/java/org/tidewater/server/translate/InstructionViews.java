@@ -2,19 +2,23 @@ package org.tidewater.server.translate;
 
 import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.Description;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.Outcome;
+import org.tidewater.api.json.Pool;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.SupplyRequest;
 import org.tidewater.api.json.Timeline;
+import org.tidewater.api.text.Decimals;
 import org.tidewater.api.text.SettlementDay;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
@@ -22,6 +26,8 @@ import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartList;
+import org.tidewater.ledger.command.Remarks;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
@@ -104,7 +110,37 @@ public final class InstructionViews {
         MatchViews.matchedAmount(instruction),
         instruction.match() == null ? null : instruction.match().counterpartyCancels(),
         MatchViews.nearMiss(instruction),
-        FailViews.businessDay(standing == null ? null : standing.schedule()));
+        FailViews.businessDay(standing == null ? null : standing.schedule()),
+        order instanceof Order.Settle settle
+            ? Description.ofLine(settle.remarks().description())
+            : null,
+        order instanceof Order.Settle settle ? pool(reference, settle) : null);
+  }
+
+  private static @Nullable Pool pool(String reference, Order.Settle order) {
+    Remarks.Pool awaited = order.remarks().pool();
+    PartList list = order.remarks().parts();
+    List<Pool.Part> parts =
+        list.equals(PartList.NONE)
+            ? null
+            : list.all().stream().map(part -> part(part, order.cash())).toList();
+    if (awaited != null) {
+      return new Pool(awaited.id().value(), awaited.size(), parts);
+    }
+    return parts == null ? null : new Pool(reference, null, parts);
+  }
+
+  private static Pool.Part part(PartList.Part part, @Nullable Split cash) {
+    return new Pool.Part(
+        part.reference(),
+        part.account(),
+        part.quantity().toPlainString(),
+        cash == null ? null : part.cashAccount(),
+        cash == null ? null : Decimals.format(cash.asset(), part.cashUnits()),
+        cash == null || part.accruedUnits() == 0
+            ? null
+            : Decimals.format(cash.asset(), part.accruedUnits()),
+        Description.ofLine(part.description()));
   }
 
   /** The request that would make this order, with every value in its plainest spelling. */
@@ -201,7 +237,7 @@ public final class InstructionViews {
   }
 
   private static @Nullable String issuedTicket(Instruction instruction) {
-    boolean issuer = instruction.order() instanceof Order.Settle settle && settle.holdsSecret();
+    boolean issuer = instruction.order() instanceof Order.Settle settle && settle.holdsSecret() && settle.remarks().pool() == null;
     Ticket ticket = issuer ? instruction.ticket() : null;
     return ticket == null ? null : ticket.text();
   }

@@ -1,5 +1,7 @@
 package org.tidewater.server.translate;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -14,18 +16,22 @@ import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Share;
 import org.tidewater.api.json.MoveRequest;
+import org.tidewater.api.json.Pool;
 import org.tidewater.api.json.SupplyRequest;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.api.text.Decimals;
 import org.tidewater.api.text.PartyCodes;
 import org.tidewater.api.text.SettlementDay;
+import org.tidewater.files.instruct.InstructionRow;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartList;
 import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Remarks;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Until;
@@ -157,6 +163,17 @@ public final class Orders {
             && order.scope().stepsUp() != 0
         ? order.named(new PartyNames(new PartyName(ledger.value()), other))
         : order;
+  }
+
+  /** The same, with what only a file can say. */
+  public static Order.Settle settle(InstructionRow row, LedgerName ledger, Rulebook rules) {
+    Order.Settle order = settle(row.instruction(), ledger, rules);
+    Pool pool = row.pool();
+    Remarks remarks = order.remarks().described(row.description(), PartList.NONE);
+    return order.remarked(
+        pool == null
+            ? remarks
+            : remarks.in(new Remarks.Pool(reference(pool.id()), requireNonNull(pool.size()))));
   }
 
   private static @Nullable ByName byName(

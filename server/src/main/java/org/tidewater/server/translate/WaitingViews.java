@@ -13,6 +13,7 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Remarks;
 import org.tidewater.ledger.command.Shortfall;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Standing;
@@ -103,6 +104,7 @@ final class WaitingViews {
       case REBUILD -> "word of whether it settled before this ledger was rebuilt";
       case UNCLAIMED ->
           "you to claim it, if it settled before this ledger lost work: a settlement in suspense fits it, and may be another's";
+      case POOL -> restOf(requireNonNull(order.remarks().pool()));
       case HOLD -> "you to release it from hold";
       case NO_CARD ->
           "a new card of the ledger that it was accepted for, and then for you to release it; until then you can cancel it alone";
@@ -122,6 +124,10 @@ final class WaitingViews {
               : awaitedOfCounterparty(instruction.match(), order);
       case NETWORK -> "the network: its turn behind other work, or a parent that is taking none";
     };
+  }
+
+  private static String restOf(Remarks.Pool pool) {
+    return "the rest of the " + pool.size() + " messages of pool " + pool.id();
   }
 
   private static String awaitedOfCounterparty(@Nullable Match match, Order.Settle order) {
@@ -195,6 +201,7 @@ final class WaitingViews {
       case OWN_CASH -> Waiting.Cause.OWN_CASH;
       case APPROVAL, APPROVAL_AND_HOLD, REJECTED -> Waiting.Cause.APPROVAL;
       case REBUILD, UNCLAIMED -> Waiting.Cause.REBUILD;
+      case POOL -> Waiting.Cause.POOL;
       case HOLD, NO_CARD -> Waiting.Cause.HOLD;
       case SETTLEMENT_DATE -> Waiting.Cause.SETTLEMENT_DATE;
       case OTHER_SIDE -> Waiting.Cause.OTHER_SIDE;

@@ -13,6 +13,7 @@ const EXCEPTIONS = ['overdue', 'short', 'held', 'carried'];
 const ON_COURSE = ['pending', 'locked', 'scheduled'];
 const CAUSES = {
   own_securities: 'Our securities',
+  pool: 'The rest of its pool',
   own_cash: 'Our cash',
   hold: 'Release',
   approval: 'A second person',

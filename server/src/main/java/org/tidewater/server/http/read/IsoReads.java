@@ -49,8 +49,9 @@ public final class IsoReads {
           if (state.instruction() == null) {
             throw noMessage("only a trade or a transfer has a status advice");
           }
+          InstructionState own = state.ofPart(request.reference().value());
           Instant now = Instant.ofEpochMilli(request.caller().replica().agreedMillis());
-          send(reply, Writer.one(out -> Sese024.write(out, state, now, market(request))));
+          send(reply, Writer.one(out -> Sese024.write(out, own, now, market(request))));
         });
   }
 
@@ -67,7 +68,10 @@ public final class IsoReads {
             throw noMessage("only securities that have settled have a confirmation");
           }
           Consumer<Writer> confirmations = out -> Sese025.write(out, state, market(request));
-          if (Sese025.hasSeveral(state)) {
+          String asked = request.reference().value();
+          if (!asked.equals(state.reference())) {
+            send(reply, Writer.one(out -> Sese025.writePart(out, state, asked, market(request))));
+          } else if (Sese025.hasSeveral(state)) {
             sendMany(request, reply, messagesOf(state), confirmations);
           } else {
             send(reply, Writer.one(confirmations));
@@ -152,7 +156,8 @@ public final class IsoReads {
     if (Sese025.confirms(state)) {
       Sese025.write(out, state, market);
     } else if (state.instruction() != null) {
-      Sese024.write(out, state, Instant.ofEpochMilli(outcome.finishedMillis()), market);
+      Instant then = Instant.ofEpochMilli(outcome.finishedMillis());
+      state.ofEachPart().forEach(one -> Sese024.write(out, one, then, market));
     }
   }
 

@@ -144,7 +144,10 @@ public final class LookUps {
   }
 
   private void answer(Instruction brief, Consumer<InstructionState> next) {
-    if (brief.order().weight() == 1 && brief.status() != Status.SHORT && !brief.isUnmatched()) {
+    if (brief.order().weight() == 1
+        && brief.status() != Status.SHORT
+        && !brief.isUnmatched()
+        && brief.reference().equals(reference)) {
       next.accept(state(brief));
       return;
     }

@@ -5,8 +5,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.ErrorCode;
@@ -59,7 +61,7 @@ final class FileSubmission {
   private final Caller caller;
   private final SideJob sideJob;
   private final List<InstructionRow> rows;
-  private final Function<InstructionRequest, Command.Request> commands;
+  private final Function<InstructionRow, Command.Request> commands;
   private final Runnable onceFresh;
   private final List<RowVerdict> verdicts = new ArrayList<>();
 
@@ -80,7 +82,7 @@ final class FileSubmission {
       Caller caller,
       SideJob sideJob,
       List<InstructionRow> rows,
-      Function<InstructionRequest, Command.Request> commands,
+      Function<InstructionRow, Command.Request> commands,
       OptionalLong firstCopyMillis,
       Runnable onceFresh) {
     this.firstCopyMillis = firstCopyMillis;
@@ -111,7 +113,7 @@ final class FileSubmission {
 
   /** Says what {@link #carryOut} would, but for overload, and changes nothing. */
   FileAnswers rehearse() {
-    Set<String> taken = new HashSet<>();
+    Map<String, String> takers = new HashMap<>();
     for (List<Integer> batch : batches(all())) {
       List<Command.Request> requests = requests(batch);
       List<Result> results =
@@ -122,7 +124,7 @@ final class FileSubmission {
         note(
             batch.get(i),
             alone instanceof Result.Done
-                ? take(rows.get(batch.get(i)).instruction(), taken)
+                ? take(rows.get(batch.get(i)), takers)
                 : alone);
         if (verdicts.get(batch.get(i)) instanceof RowVerdict.Acceptable(var row, _)) {
           verdicts.set(
@@ -142,11 +144,15 @@ final class FileSubmission {
   }
 
   /** The ledger rehearses each row alone, but only one may take a ticket or an allegement. */
-  private static Result take(InstructionRequest row, Set<String> taken) {
-    if (row.ticket() != null && !taken.add(row.ticket())) {
+  private static Result take(InstructionRow row, Map<String, String> takers) {
+    InstructionRequest terms = row.instruction();
+    String taker = row.pool() == null ? terms.reference() : row.pool().id();
+    Predicate<@Nullable String> isTaken =
+        what -> what != null && !takers.computeIfAbsent(what, _ -> taker).equals(taker);
+    if (isTaken.test(terms.ticket())) {
       return new Result.Refused(Refusal.TICKET_IN_USE, Field.TICKET);
     }
-    return row.allegement() != null && !taken.add(row.allegement())
+    return isTaken.test(terms.allegement())
         ? new Result.Refused(Refusal.UNKNOWN_ALLEGEMENT, Field.ALLEGEMENT)
         : Result.DONE;
   }
@@ -223,7 +229,8 @@ final class FileSubmission {
         // No parent was asked, so an old one may have settled without this ledger having heard.
         Consistency consistency = created ? null : Consistency.AS_IT_STANDS;
         InstructionState state =
-            InstructionViews.state(caller.client(), instruction, nowMillis, consistency, true);
+            InstructionViews.state(caller.client(), instruction, nowMillis, consistency, true)
+.ofPart(row.instruction().reference());
         verdicts.set(
             place, new RowVerdict.Accepted(row, state, created || isOwn(place, instruction)));
       }
@@ -277,6 +284,6 @@ final class FileSubmission {
   }
 
   private List<Command.Request> requests(List<Integer> batch) {
-    return batch.stream().map(place -> commands.apply(rows.get(place).instruction())).toList();
+    return batch.stream().map(place -> commands.apply(rows.get(place))).toList();
   }
 }

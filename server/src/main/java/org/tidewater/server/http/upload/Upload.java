@@ -32,7 +32,6 @@ import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.FileReport.Format;
-import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.Wire;
 import org.tidewater.files.FileException;
 import org.tidewater.files.Problem;
@@ -81,7 +80,7 @@ public final class Upload implements Body {
   private final Request request;
   private final Caller caller;
   private final Reply reply;
-  private final Function<InstructionRequest, Command.Request> commands;
+  private final Function<InstructionRow, Command.Instruct> commands;
   private final OptionalLong firstCopyMillis;
   private final boolean dryRun;
   private final Format format;
@@ -103,7 +102,7 @@ public final class Upload implements Body {
       Request request,
       Reply reply,
       UploadStarts starts,
-      Function<InstructionRequest, Command.Request> commands) {
+      Function<InstructionRow, Command.Instruct> commands) {
     this.request = request;
     this.caller = request.caller();
     this.reply = reply;
@@ -260,12 +259,16 @@ public final class Upload implements Body {
             caller.confine("account", null),
             caller.instruments(),
             sideJob);
+    FileClaims claims =
+        request.endpoint() == Endpoint.CLAIM_FILE
+            ? new FileClaims(rows, commands, caller.instruments())
+            : null;
     FileSubmission submission =
         new FileSubmission(
             caller,
             sideJob,
-            rows,
-            commands,
+            claims == null ? rows : claims.rows(),
+            claims == null ? commands::apply : claims::of,
             firstCopyMillis,
             () -> {
               if (screening.wasRefused()) {

@@ -12,6 +12,7 @@ import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.OpenAccount;
 import org.tidewater.api.json.SupplyRequest;
 import org.tidewater.api.json.Wire;
+import org.tidewater.files.instruct.InstructionRow;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
@@ -22,6 +23,7 @@ import org.tidewater.protocol.value.Tag;
 import org.tidewater.replica.seal.LedgerKey;
 import org.tidewater.replica.seal.Secrets;
 import org.tidewater.server.http.caller.Caller;
+import org.tidewater.server.http.route.Request;
 import org.tidewater.server.translate.ApprovalViews;
 import org.tidewater.server.translate.Fields;
 import org.tidewater.server.translate.Orders;
@@ -78,30 +80,37 @@ public final class Writes {
 
   private <T> Write<T> instructing(
       Class<T> type, Function<T, String> references, BiFunction<T, Caller, Order> orders) {
-    return new Write<>(
-        type,
-        longBatches,
-        request -> {
-          Caller caller = request.caller();
-          long afterRefusal = request.number(Wire.AFTER_REFUSAL, 0, Long.MAX_VALUE, 0);
-          long priority = request.number("priority_revision", 0, Integer.MAX_VALUE, -1);
-          Secrets own =
-              secrets.computeIfAbsent(caller.replica().name(), keys.andThen(Secrets::new));
-          return document ->
-              instruct(
-                  own,
-                  caller.client(),
-                  Orders.reference(references.apply(document)),
-                  seeing(priority, orders.apply(document, caller)),
-                  afterRefusal);
-        });
+    return new Write<>(type, longBatches, request -> commands(request, references, orders)::apply);
+  }
+
+  /** For the rows of a file. Any thread may use the result. */
+  public Function<InstructionRow, Command.Instruct> ofRows(Request request) {
+    return commands(
+        request,
+        row -> row.instruction().reference(),
+        (row, caller) -> Orders.settle(row, caller.replica().name(), caller.rulebook()));
+  }
+
+  private <T> Function<T, Command.Instruct> commands(
+      Request request, Function<T, String> references, BiFunction<T, Caller, Order> orders) {
+    Caller caller = request.caller();
+    long afterRefusal = request.number(Wire.AFTER_REFUSAL, 0, Long.MAX_VALUE, 0);
+    long priority = request.number("priority_revision", 0, Integer.MAX_VALUE, -1);
+    Secrets own = secrets.computeIfAbsent(caller.replica().name(), keys.andThen(Secrets::new));
+    return document ->
+        instruct(
+            own,
+            caller.client(),
+            Orders.reference(references.apply(document)),
+            seeing(priority, orders.apply(document, caller)),
+            afterRefusal);
   }
 
   private static Order seeing(long priorityRevision, Order order) {
     if (priorityRevision < 0) {
       return order;
     } else if (order instanceof Order.Settle amendment && order.amendment() > 0) {
-      return amendment.named(amendment.names().seeing(new Revision(priorityRevision)));
+      return amendment.remarked(amendment.remarks().seeing(new Revision(priorityRevision)));
     }
     throw Fields.invalid("priority_revision", "this is only for an amendment");
   }

@@ -1,0 +1,94 @@
+package org.tidewater.ledger.command;
+
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.tape.Compact;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+
+/**
+ * What an order says that never leaves its ledger, and that the other side need not agree with.
+ *
+ * @param accruedUnits the part of a trade's cash that is accrued interest, or 0
+ * @param priorityRevision as an amendment's sender saw it. A priority that was set since stays
+ * @param description its sender's own, which the ledger only keeps and gives back
+ * @param pool present while it is only a part of a block, or several parts
+ * @param parts those that it was gathered from
+ */
+public record Remarks(
+    long accruedUnits,
+    Revision priorityRevision,
+    String description,
+    @Nullable Pool pool,
+    PartList parts) {
+  public static final Remarks NONE = new Remarks(0, Revision.ANY, "", null, PartList.NONE);
+  public static final int MAX_DESCRIPTION_LENGTH = 500;
+
+  /** So many instructions under this id are one block, whose reference is the id. */
+  public record Pool(Reference id, int size) {
+    public Pool {
+      if (size < 1 || size > Split.MAX_ALLOCATIONS) {
+        throw new IllegalArgumentException("a pool has 1 to " + Split.MAX_ALLOCATIONS + " parts");
+      }
+    }
+
+    void write(ByteWriter out) {
+      id.write(out.writeVarint(size));
+    }
+
+    static Pool read(ByteReader in) {
+      int size = (int) in.readVarint();
+      return new Pool(Reference.read(in), size);
+    }
+  }
+
+  public Remarks {
+    if (description.length() > MAX_DESCRIPTION_LENGTH
+        || description.indexOf('\t') >= 0
+        || description.indexOf('\n') >= 0) {
+      throw new IllegalArgumentException("a description is one short line");
+    }
+  }
+
+  public Remarks withAccrued(long units) {
+    return new Remarks(units, priorityRevision, description, pool, parts);
+  }
+
+  public Remarks seeing(Revision priority) {
+    return new Remarks(accruedUnits, priority, description, pool, parts);
+  }
+
+  public Remarks described(String text, PartList from) {
+    return new Remarks(accruedUnits, priorityRevision, text, pool, from);
+  }
+
+  public Remarks in(@Nullable Pool other) {
+    return new Remarks(accruedUnits, priorityRevision, description, other, parts);
+  }
+
+  /** What a copy must repeat. Releases up to 0.5.0 kept nothing else of the same request. */
+  Remarks terms() {
+    return accruedUnits == 0 ? NONE : NONE.withAccrued(accruedUnits);
+  }
+
+  boolean isOnlyTerms() {
+    return priorityRevision.equals(Revision.ANY)
+        && description.isEmpty()
+        && pool == null
+        && parts.equals(PartList.NONE);
+  }
+
+  /** All but its {@link #terms}. */
+  void writeRest(ByteWriter out) {
+    Compact.writeText(description, out.writeVarint(priorityRevision.number() + 1));
+    Compact.writeText(parts.lines(), out.writeNullable(pool, Pool::write));
+  }
+
+  static Remarks readRest(long accruedUnits, ByteReader in) {
+    return new Remarks(
+        accruedUnits,
+        new Revision(in.readVarint() - 1),
+        Compact.readText(in),
+        in.readNullable(Pool::read),
+        new PartList(Compact.readText(in)));
+  }
+}

@@ -1,0 +1,260 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.CLIENT;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartList;
+import org.tidewater.ledger.command.PartyNames;
+import org.tidewater.ledger.command.Pooling;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Remarks;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Standing;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Hasher;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
+import org.tidewater.protocol.value.Ticket;
+
+/** Alpha sells to beta, whose funds each send their own part of the purchase. */
+class PoolsTest extends LostSpanFixture {
+  private static final Reference POOL = new Reference("pool");
+  private static final AccountPath THIRD = new AccountPath("third");
+
+  /** A replica gives all the parts of a pool the same. */
+  private static final Secret SECRET = new Secret(1, 2, 3, 4);
+
+  @BeforeEach
+  void openThird() {
+    net.apply("beta", new Command.Open(THIRD));
+  }
+
+  private Command.Instruct part(String name, AccountPath account, long shares, int size) {
+    Order.Settle order =
+        new Order.Settle(
+                Side.RECEIVE,
+                Split.of(SHARE, new Amount(shares), account),
+                TestNetwork.split(EURO, 10 * shares),
+                deadline,
+                Scope.NETWORK,
+                0,
+                null)
+            .named(byName(Side.RECEIVE, account, ID).names())
+            .remarked(
+                Remarks.NONE.described("of " + name, PartList.NONE).in(new Remarks.Pool(POOL, size)));
+    return new Command.Instruct(CLIENT, new Reference(name), order, SECRET, 1, Tag.NONE);
+  }
+
+  private static Command.Instruct changed(Command.Instruct part, UnaryOperator<Order.Settle> change) {
+    return part.with(change.apply(Pooling.orderOf(part)));
+  }
+
+  private Instruction named(String reference) {
+    return beta().lookUp(CLIENT, new Reference(reference));
+  }
+
+  private TestNetwork.Handle sell() {
+    return net.instruct("alpha", byName(Side.DELIVER, TestNetwork.MAIN, ID));
+  }
+
+  private List<String> outcomes() {
+    return beta().events(CLIENT, 0, 100).outcomes().stream()
+        .filter(one -> !one.reference().value().matches("r\\d+"))
+        .map(one -> one.reference() + " " + one.status())
+        .toList();
+  }
+
+  @Test
+  void nothingLeavesUntilTheLastPartOpensOneBlock() {
+    net.pass(5_000);
+    net.hops.clear();
+    send(part("b", OTHER, 30, 3));
+    send(part("a", THIRD, 6, 3));
+    net.restoreTwin("beta");
+
+    assertThat(net.hops).noneMatch(hop -> hop.from().equals("beta"));
+    assertThat(named("a").standing().cause()).isEqualTo(Standing.Cause.POOL);
+    assertThat(Pooling.orderOf(part("a", THIRD, 6, 3))).isEqualTo(named("a").order());
+
+    TestNetwork.Handle sale = sell();
+    send(part("c", TestNetwork.MAIN, 4, 3));
+    net.pass(10_000);
+
+    assertThat(sale.status()).isEqualTo(Status.SETTLED);
+    assertThat(outcomes()).containsExactly("pool SETTLED");
+    assertThat(holdings().get(1)).isEqualTo(30);
+    assertThat(net.holding("beta", THIRD, SHARE).balance().units()).isEqualTo(6);
+    assertThat(((Order.Settle) named("b").order()).remarks().parts().all())
+        .singleElement()
+        .isEqualTo(
+            new PartList.Part(
+                "b", "other", BigDecimal.valueOf(30), "fund/main", 300, 0, "of b"));
+    net.assertEverythingEnds();
+  }
+
+  @Test
+  void twoSplitsOfOneBlockSendTheSameBytesAtTheSameTimes() {
+    List<String> even = heardOutside(at -> List.of(at.part("a", OTHER, 20, 2), at.part("b", THIRD, 20, 2)));
+    List<String> uneven =
+        heardOutside(at ->
+            List.of(
+                at.part("x", THIRD, 1, 3),
+                at.part("y", TestNetwork.MAIN, 2, 3),
+                at.part("z", OTHER, 37, 3)));
+
+    assertThat(uneven).isEqualTo(even).anyMatch(hop -> hop.contains("Settled"));
+  }
+
+  private static List<String> heardOutside(Function<PoolsTest, List<Command.Instruct>> parts) {
+    PoolsTest world = new PoolsTest();
+    world.fundAndBackUp();
+    world.introduce();
+    world.openThird();
+    TestNetwork net = world.net;
+    List<String> heard = new ArrayList<>();
+    net.tamper =
+        hop -> {
+          heard.add(net.nowMillis + " " + hop + " " + hop.message());
+          return hop.message();
+        };
+    List<Command.Instruct> all = parts.apply(world);
+    world.sell();
+    for (Command.Instruct part : all.subList(1, all.size())) {
+      net.apply("beta", part);
+      net.pass(3_000 / (all.size() - 1));
+    }
+    net.apply("beta", all.getFirst());
+    net.pass(20_000);
+    return heard;
+  }
+
+  @Test
+  void aCopyOfAPartChangesNothingAndOtherTermsConflict() {
+    Command.Instruct first = part("a", OTHER, 30, 2);
+    for (int round = 0; round < 2; round++) {
+      assertThat(send(first)).extracting("created").isEqualTo(round == 0);
+    }
+    assertThat(named("pool").standing().cause()).isEqualTo(Standing.Cause.POOL);
+    send(part("b", THIRD, 10, 2));
+
+    assertThat(((Result.Accepted) send(first)).instruction().reference()).isEqualTo(POOL);
+    assertRefused(part("a", OTHER, 31, 2), Refusal.REFERENCE_CONFLICT);
+    assertRefused(part("c", TestNetwork.MAIN, 1, 2), Refusal.POOL_CLOSED);
+    assertRefused(changed(first, one -> one.remarked(Remarks.NONE)), Refusal.REFERENCE_CONTROLLED);
+  }
+
+  private void assertRefused(Command request, Refusal reason) {
+    assertThat(send(request)).extracting("reason").isEqualTo(reason);
+  }
+
+  @Test
+  void aPartThatDoesNotFitIsRefusedByNameAndTheOthersWait() {
+    send(part("a", OTHER, 30, 2));
+
+    assertThat(send(part("size", THIRD, 10, 3)))
+        .isEqualTo(new Result.Refused(Refusal.POOL_DIFFERS, Field.POOL));
+    assertThat(send(changed(part("late", THIRD, 10, 2), one -> one.withDeadline(net.in(999_000)))))
+        .isEqualTo(new Result.Refused(Refusal.POOL_DIFFERS, Field.DEADLINE));
+    assertRefused(part("twice", OTHER, 10, 2), Refusal.POOL_HAS_ACCOUNT);
+    assertRefused(part("nobody", new AccountPath("none"), 10, 2), Refusal.UNKNOWN_ACCOUNT);
+    assertRefused(request("pool", byName(Side.RECEIVE, OTHER, ID)), Refusal.REFERENCE_CONFLICT);
+
+    send(new Command.Cancel(CLIENT, new Reference("a")));
+    assertThat(send(part("twice", OTHER, 10, 2))).as("a late copy").isInstanceOf(Result.Refused.class);
+    assertThat(beta().waitingParts()).isEmpty();
+  }
+
+  @Test
+  void onlyTheSumsMustAgreeWithATicket() {
+    Ticket ticket = alphasTicket();
+    UnaryOperator<Order.Settle> byTicket = one -> one.named(PartyNames.NONE).withTicket(ticket);
+    send(changed(part("a", OTHER, 30, 2), byTicket));
+
+    assertRefused(changed(part("short", THIRD, 9, 2), byTicket), Refusal.TICKET_MISMATCH);
+    Command.Instruct last = changed(part("b", THIRD, 10, 2), byTicket);
+    send(
+        new Command.Instruct(
+            CLIENT, last.reference(), last.order(), null, 1, Tag.NONE, beta().lastRefusal(CLIENT)));
+
+    assertThat(outcomes()).containsExactly("pool SETTLED");
+  }
+
+  @Test
+  void aPartIsCancelledAloneOnlyUntilItsBlockOpens() {
+    send(part("wrong", OTHER, 29, 3));
+    send(changed(part("a", THIRD, 6, 3), LostSpanFixture::held));
+    assertRefused(new Control.Hold(CLIENT, POOL, false), Refusal.POOL_INCOMPLETE);
+    send(new Command.Cancel(CLIENT, new Reference("wrong")));
+    send(part("right", OTHER, 30, 3));
+    send(part("c", TestNetwork.MAIN, 4, 3));
+    sell();
+    net.pass(10_000);
+
+    assertThat(named("c").status()).as("one part is held").isEqualTo(Status.HELD);
+    assertRefused(new Command.Cancel(CLIENT, new Reference("c")), Refusal.PART_OF_BLOCK);
+    send(new Control.Hold(CLIENT, POOL, false));
+    net.pass(10_000);
+
+    assertThat(outcomes()).containsExactly("wrong CANCELLED", "pool SETTLED");
+    assertThat(named("wrong").status()).isEqualTo(Status.CANCELLED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, CANCELLED", "false, EXPIRED"})
+  void aPoolThatIsNotCompleteEndsWhole(boolean isCancelled, Status end) {
+    long emptyBytes = beta().usedBytes();
+    send(part("a", OTHER, 30, 3));
+    send(part("b", THIRD, 6, 3));
+    assertThat(beta().usedBytes()).isGreaterThan(emptyBytes + 2_000);
+    if (isCancelled) {
+      send(new Command.Cancel(CLIENT, POOL));
+    }
+
+    net.idle("beta", 3_600_000);
+
+    assertThat(outcomes()).containsExactly("pool " + end);
+    assertThat(named("a").status()).isEqualTo(end);
+    assertThat(beta().waitingParts()).isEmpty();
+    net.restoreTwin("beta");
+  }
+
+  @Test
+  void afterALossItsPartsAreLostUnlessTheirBlockIsClaimed() {
+    List<Command.Instruct> parts = List.of(part("a", OTHER, 30, 2), part("b", THIRD, 10, 2));
+    send(parts.getFirst());
+    backUp();
+    sell();
+    send(parts.getLast());
+    net.pass(10_000);
+    lose("beta");
+    net.pass(1_000);
+    assertThat(named("a").status()).isEqualTo(Status.LOST);
+
+    claim(Pooling.gather(parts, UnaryOperator.identity(), new Hasher()));
+
+    assertThat(named("a").status()).isEqualTo(Status.SETTLED);
+    assertThat(holdings().get(1)).isEqualTo(30);
+  }
+}
