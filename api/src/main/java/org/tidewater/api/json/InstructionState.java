@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param held true from a hold on, though an attempt that already holds a lock may still settle.
  *     Once it has its outcome, true only if it was on hold when it was lost
  * @param holdRevision while it is open: rises with each hold and release
- * @param priority as it is now; absent, as is {@code waiting}, once it has its outcome
+ * @param priority as it is now, or was when it was lost; absent after any other outcome
  * @param priorityRevision while it is open: rises with each change of priority
  * @param ticket for a trade's seller and a transfer's receiver
  * @param settlesFrom the later of its own settlement date and its ticket's, if either has one
@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param matching only for a trade by name, as are the next three
  * @param matchedAmount once it is matched, the cash that settles, which is the seller's figure
  * @param nearMiss in a look-up or a listing, if it is unmatched and an allegement comes near it
+ * @param settledOtherwise in a look-up of one that is lost, true if an amendment of it has settled
  * @param description only if it came as a sese.023, as does {@code pool}
  */
 public record InstructionState(
@@ -53,6 +54,7 @@ public record InstructionState(
     @Nullable Boolean counterpartyCancelRequested,
     @Nullable NearMiss nearMiss,
     @Nullable BusinessDay businessDay,
+    @Nullable Boolean settledOtherwise,
     @Nullable Description description,
     @Nullable Pool pool) {
 
@@ -149,6 +151,7 @@ public record InstructionState(
         counterpartyCancelRequested,
         nearMiss,
         businessDay,
+        settledOtherwise,
         description,
         pool);
   }

@@ -11,13 +11,17 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.api.client.BalanceRequest;
 import org.tidewater.api.client.Connector;
 import org.tidewater.api.json.BalancePage;
 import org.tidewater.cli.Tidewater;
+import org.tidewater.cli.layout.KeeperFolder;
 import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.live.CommandRun;
 import org.tidewater.cli.local.LocalNetwork;
+import org.tidewater.cli.local.NodeProcess;
 import org.tidewater.cli.manual.Overtaking;
 import org.tidewater.cli.manual.Terminal;
 import org.tidewater.protocol.value.LedgerName;
@@ -52,6 +56,30 @@ class UpAndDownTest {
     assertThat(run("up", "--replicas", "5")).as("another shape in the same folder").isOne();
     assertThat(run("up")).isZero();
     assertThat(totals()).isEqualTo(funded);
+  }
+
+  @Test
+  @Timeout(200)
+  void upLeavesAHaltedLedgerRunningForRecover() throws IOException {
+    assertThat(run("up", "--network", smallestShape().toString())).isZero();
+    assertThat(run("down")).isZero();
+    try (LocalNetwork network = LocalNetwork.open(network())) {
+      for (NodeProcess replica : network.processesOf(ALDER)) {
+        NetworkFolder.deleteTree(replica.dataDirectory());
+      }
+      for (KeeperFolder keeper : network.folder().keepers()) {
+        NetworkFolder.deleteTree(keeper.config().resolveSibling(keeper.settings().dataDirectory()));
+      }
+    }
+
+    CommandRun up = CommandRun.of(List.of("up", "--dir", network().toString()));
+
+    assertThat(up.exitCode()).isOne();
+    assertThat(up.err()).contains("alder is halted", "next-step --ledger alder --dir");
+    assertThat(
+            CommandRun.of(List.of("next-step", "--ledger", "alder", "--dir", network().toString()))
+                .out())
+        .contains("alder is halted", "recover");
   }
 
   @Test

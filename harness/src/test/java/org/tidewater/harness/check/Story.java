@@ -216,7 +216,8 @@ final class Story {
             null,
             null,
             null,
-            null), null, null);
+null, null,             null,
+            null));
   }
 
   /** A party's whole ledger, at link position 9. */

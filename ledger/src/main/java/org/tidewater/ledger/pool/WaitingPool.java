@@ -8,6 +8,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Ending;
 import org.tidewater.ledger.archive.StoredOrder;
+import org.tidewater.ledger.command.AsLost;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
@@ -114,7 +115,7 @@ final class WaitingPool {
         order.deadline().epochMillis(),
         status,
         status == Status.CANCELLED,
-        status == Status.LOST && order.held(),
+        status == Status.LOST ? new AsLost(order.held(), order.priority(), false) : null,
         timeline(),
         order.byName() == null ? null : new Match(null, false, false, 0, 0, null),
         SettlementDate.NONE);

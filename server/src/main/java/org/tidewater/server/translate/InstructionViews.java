@@ -88,7 +88,7 @@ public final class InstructionViews {
         instruction.cancelRequested(),
         instruction.isHeld(),
         standing == null ? null : standing.holdRevision().number(),
-        standing == null ? null : standing.priority(),
+        priority(instruction),
         standing == null ? null : standing.priorityRevision().number(),
         WaitingViews.of(instruction, nowMillis),
         timeline(instruction),
@@ -111,6 +111,7 @@ public final class InstructionViews {
         instruction.match() == null ? null : instruction.match().counterpartyCancels(),
         MatchViews.nearMiss(instruction),
         FailViews.businessDay(standing == null ? null : standing.schedule()),
+        instruction.asLost() != null && instruction.asLost().settledOtherwise() ? true : null,
         order instanceof Order.Settle settle
             ? Description.ofLine(settle.remarks().description())
             : null,
@@ -141,6 +142,13 @@ public final class InstructionViews {
             ? null
             : Decimals.format(cash.asset(), part.accruedUnits()),
         Description.ofLine(part.description()));
+  }
+
+  private static @Nullable Integer priority(Instruction instruction) {
+    if (instruction.standing() != null) {
+      return instruction.standing().priority();
+    }
+    return instruction.asLost() == null ? null : instruction.asLost().priority();
   }
 
   /** The request that would make this order, with every value in its plainest spelling. */
