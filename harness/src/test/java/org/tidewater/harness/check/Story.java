@@ -222,7 +222,7 @@ null, null,             null,
 
   /** A party's whole ledger, at link position 9. */
   static Read books(String ledger, int replica, double seconds, long shares, long yen) {
-    List<BalancePage.Holding> held = List.of(holding(ISIN, shares, 0), holding(YEN, yen, 0, null, null));
+    List<BalancePage.Holding> held = List.of(holding(ISIN, shares, 0), holding(YEN, yen, 0));
     return read(call(ledger, replica, seconds), History.WHOLE_LEDGER, held, held, 9);
   }
 
