@@ -32,7 +32,6 @@ import org.tidewater.ledger.oversight.Actions;
 import org.tidewater.ledger.oversight.Clerk;
 import org.tidewater.ledger.oversight.Oversight;
 import org.tidewater.ledger.oversight.Sender;
-import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Secret;
@@ -57,7 +56,6 @@ public final class Pools {
 
   private final Context context;
   private final Archive archive;
-  private final Journal journal;
   private final Oversight oversight;
   private final Clerk clerk;
   private final Instructions instructions;
@@ -66,13 +64,11 @@ public final class Pools {
   public Pools(
       Context context,
       Archive archive,
-      Journal journal,
       Oversight oversight,
       Clerk clerk,
       Instructions instructions) {
     this.context = context;
     this.archive = archive;
-    this.journal = journal;
     this.oversight = oversight;
     this.clerk = clerk;
     this.instructions = instructions;
@@ -195,7 +191,7 @@ public final class Pools {
     table.noteUse(context.loss().epoch());
     archive.addNote(Subject.part(part.client(), part.reference()), noteOn(part));
     useUp(part.client(), part.reference());
-    journal.record(requireNonNull(Actions.of(sender, part)));
+    oversight.record(Actions.of(sender, part));
   }
 
   private static String noteOn(Command.Instruct part) {
@@ -248,7 +244,7 @@ public final class Pools {
     } else {
       endPart(pool, part, Status.CANCELLED);
     }
-    journal.record(requireNonNull(Actions.of(sender, control)));
+    oversight.record(Actions.of(sender, control));
     return new Result.Accepted(
         requireNonNull(clerk.lookUpBriefly(client, part == null ? pool.id : reference)), false);
   }
