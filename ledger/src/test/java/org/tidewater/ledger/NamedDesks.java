@@ -110,11 +110,7 @@ abstract class NamedDesks {
 
     Order.Settle order() {
       ByName byName =
-          new ByName(
-              id == null ? null : new CommonId(id),
-              tradeDay,
-              amendment,
-              allegement);
+          new ByName(id == null ? null : new CommonId(id), tradeDay, amendment, allegement);
       return new Order.Settle(side, shares, cash, until, Scope.NETWORK, priority, null)
           .remarked(Remarks.NONE.seeing(priorityRevision))
           .deferred(fromMillis, held)

@@ -63,11 +63,14 @@ class PoolsTest extends LostSpanFixture {
                 null)
             .named(byName(Side.RECEIVE, account, ID).names())
             .remarked(
-                Remarks.NONE.described("of " + name, PartList.NONE).in(new Remarks.Pool(POOL, size)));
+                Remarks.NONE
+                    .described("of " + name, PartList.NONE)
+                    .in(new Remarks.Pool(POOL, size)));
     return new Command.Instruct(CLIENT, new Reference(name), order, SECRET, 1, Tag.NONE);
   }
 
-  private static Command.Instruct changed(Command.Instruct part, UnaryOperator<Order.Settle> change) {
+  private static Command.Instruct changed(
+      Command.Instruct part, UnaryOperator<Order.Settle> change) {
     return part.with(change.apply(Pooling.orderOf(part)));
   }
 
@@ -109,14 +112,14 @@ class PoolsTest extends LostSpanFixture {
     assertThat(((Order.Settle) named("b").order()).remarks().parts().all())
         .singleElement()
         .isEqualTo(
-            new PartList.Part(
-                "b", "other", BigDecimal.valueOf(30), "fund/main", 300, 0, "of b"));
+            new PartList.Part("b", "other", BigDecimal.valueOf(30), "fund/main", 300, 0, "of b"));
     net.assertEverythingEnds();
   }
 
   @Test
   void twoSplitsOfOneBlockSendTheSameBytesAtTheSameTimes() {
-    List<String> even = heardOutside(at -> List.of(at.part("a", OTHER, 20, 2), at.part("b", THIRD, 20, 2)));
+    List<String> even =
+        heardOutside(at -> List.of(at.part("a", OTHER, 20, 2), at.part("b", THIRD, 20, 2)));
     List<String> uneven =
         heardOutside(at ->
             List.of(
@@ -182,7 +185,9 @@ class PoolsTest extends LostSpanFixture {
     assertRefused(request("pool", byName(Side.RECEIVE, OTHER, ID)), Refusal.REFERENCE_CONFLICT);
 
     send(new Command.Cancel(CLIENT, new Reference("a")));
-    assertThat(send(part("twice", OTHER, 10, 2))).as("a late copy").isInstanceOf(Result.Refused.class);
+    assertThat(send(part("twice", OTHER, 10, 2)))
+        .as("a late copy")
+        .isInstanceOf(Result.Refused.class);
     assertThat(beta().waitingParts()).isEmpty();
   }
 

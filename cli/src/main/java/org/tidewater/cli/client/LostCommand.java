@@ -90,7 +90,8 @@ public final class LostCommand extends LedgerCommand {
     List<LostRows.Lost> rows = new ArrayList<>();
     for (InstructionState state : lost) {
       if (state.pool() != null && state.pool().size() != null) {
-        note(state.reference() + " was a part of a pool; claim that, or send it anew under new ids");
+        note(
+            state.reference() + " was a part of a pool; claim that, or send it anew under new ids");
       } else if (state.instruction() != null) {
         rows.add(LostRows.Lost.of(state, loss));
       } else {

@@ -198,7 +198,8 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
   private void advise(Writer out, RowVerdict verdict, Market market) {
     String reference = verdict.row().instruction().reference();
     switch (verdict) {
-      case RowVerdict.Accepted accepted -> accepted.state().ofEachPart().forEach(one -> Sese024.write(out, one, now, market));
+      case RowVerdict.Accepted accepted ->
+          accepted.state().ofEachPart().forEach(one -> Sese024.write(out, one, now, market));
       case RowVerdict.Acceptable _ -> Sese024.writeChecked(out, reference);
       case RowVerdict.Refused refused -> Sese024.writeRefused(out, reference, refused.error());
     }

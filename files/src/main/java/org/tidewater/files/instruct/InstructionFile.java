@@ -188,7 +188,12 @@ public final class InstructionFile {
     tally.add(instruction);
     noteWay(draft, instruction);
     InstructionRow row =
-        new InstructionRow(draft.number(), instruction, draft.get(Column.DEADLINE) != null, draft.description(instruction), draft.pool());
+        new InstructionRow(
+            draft.number(),
+            instruction,
+            draft.get(Column.DEADLINE) != null,
+            draft.description(instruction),
+            draft.pool());
     Block block = blocks.get(instruction.reference());
     if (!inBlock) {
       rows.add(row);

@@ -70,7 +70,8 @@ final class Sese023Links {
       try {
         draft.joinPool(Sese023.id(ids.getFirst()), size);
       } catch (IllegalArgumentException e) {
-        draft.refuse("pool", POOL_ID + " " + Problems.quote(ids.getFirst()) + ": " + e.getMessage());
+        draft.refuse(
+            "pool", POOL_ID + " " + Problems.quote(ids.getFirst()) + ": " + e.getMessage());
       }
     }
   }

@@ -31,7 +31,10 @@ record Details(
     Market market) {
   /** Only for a trade or a transfer. */
   Details(InstructionState state, Market market) {
-    this(asMatched(state), settlementDate(state, market), state.businessDay(),
+    this(
+        asMatched(state),
+        settlementDate(state, market),
+        state.businessDay(),
         requireNonNullElse(state.description(), Description.NONE),
         state.pool() == null ? null : Aliases.reference(state.pool().id()),
         market);

@@ -153,7 +153,8 @@ public final class Sese025 {
           out.put("TxIdDtls/SctiesMvmntTp", details.movement());
           out.put("TxIdDtls/Pmt", details.payment());
           out.put("TxIdDtls/CmonId", details.commonId());
-          out.put("TxIdDtls/PoolId", allocation == null ? null : Aliases.reference(state.reference()));
+          out.put(
+              "TxIdDtls/PoolId", allocation == null ? null : Aliases.reference(state.reference()));
           out.put("TradDtls/TradId", details.description().tradeId());
           out.put("TradDtls/UnqTxIdr", details.description().uniqueTransactionId());
           out.put("TradDtls/TradDt/Dt/Dt", details.tradeDate());

@@ -216,7 +216,9 @@ final class Story {
             null,
             null,
             null,
-null, null,             null,
+            null,
+            null,
+            null,
             null));
   }
 

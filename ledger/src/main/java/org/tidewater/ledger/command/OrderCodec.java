@@ -61,7 +61,8 @@ public final class OrderCodec {
     private static final int REMARKS = 8;
 
     static final Options USUAL =
-        new Options(Scope.NETWORK, 0, false, SettlementDate.NONE, PartyNames.NONE, Remarks.NONE, false);
+        new Options(
+            Scope.NETWORK, 0, false, SettlementDate.NONE, PartyNames.NONE, Remarks.NONE, false);
 
     void write(int level, ByteWriter out) {
       scope.write(out);
@@ -69,7 +70,7 @@ public final class OrderCodec {
           .writeByte(
               (held ? HELD : 0)
                   | (remarks.accruedUnits() == 0 ? 0 : ACCRUES)
- | (remarks.isOnlyTerms() ? 0 : REMARKS)
+                  | (remarks.isOnlyTerms() ? 0 : REMARKS)
                   | (endsWithItsDay ? ENDS_WITH_ITS_DAY : 0));
       if (level > 0) {
         date.write(out);

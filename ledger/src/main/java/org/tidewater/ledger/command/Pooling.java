@@ -102,7 +102,8 @@ public final class Pooling {
   private static Order.Settle sum(List<Command.Instruct> parts) {
     List<Order.Settle> orders = parts.stream().map(Pooling::orderOf).toList();
     Order.Settle first = orders.getFirst();
-    if (orders.stream().map(one -> requireNonNull(one.securities()).asset()).distinct().count() > 1) {
+    if (orders.stream().map(one -> requireNonNull(one.securities()).asset()).distinct().count()
+        > 1) {
       throw new IllegalArgumentException("a quantity is too large for its ISIN's decimals");
     }
     Split securities =

@@ -183,7 +183,8 @@ public final class PastRefusals {
         subject,
         repeated != null
             ? new StoredRefusal(countAfter(latest), number, repeated.answer(), repeated.content())
-            : new StoredRefusal(countAfter(latest), number, refused, OrderCodec.contentOf(request.order())));
+            : new StoredRefusal(
+                countAfter(latest), number, refused, OrderCodec.contentOf(request.order())));
   }
 
   /**

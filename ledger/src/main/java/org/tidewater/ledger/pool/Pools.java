@@ -299,7 +299,9 @@ public final class Pools {
     return table.epoch() != context.loss().epoch();
   }
 
-  /** Also finds a waiting pool or part. A part of a block gives the block, listing only that part. */
+  /**
+   * Also finds a waiting pool or part. A part of a block gives the block, listing only that part.
+   */
   public @Nullable Instruction lookUp(ClientId client, Reference reference, Abridgement how) {
     Instruction own = instructions.lookUp(client, reference, how);
     if (!table.wasEverUsed() || (own != null && own.status() != Status.LOST)) {

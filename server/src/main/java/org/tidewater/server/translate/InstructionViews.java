@@ -245,7 +245,10 @@ public final class InstructionViews {
   }
 
   private static @Nullable String issuedTicket(Instruction instruction) {
-    boolean issuer = instruction.order() instanceof Order.Settle settle && settle.holdsSecret() && settle.remarks().pool() == null;
+    boolean issuer =
+        instruction.order() instanceof Order.Settle settle
+            && settle.holdsSecret()
+            && settle.remarks().pool() == null;
     Ticket ticket = issuer ? instruction.ticket() : null;
     return ticket == null ? null : ticket.text();
   }

@@ -160,7 +160,8 @@ final class MessageBatch {
 
   private Step plan(Found found) {
     ServiceRequest request = found.request();
-    InstructionState state = found.instruction() == null ? null : view(found.instruction()).ofPart(request.reference());
+    InstructionState state =
+        found.instruction() == null ? null : view(found.instruction()).ofPart(request.reference());
     ServiceAnswer answer = answerAtOnce(request, state, found.use());
     return new Step(request, state, answer, answer == null ? controlOf(request, state) : null);
   }

@@ -55,7 +55,8 @@ final class FileClaims {
     List<Command.Instruct> parts = sent.stream().map(commands).toList();
     Order.Settle first = Pooling.orderOf(parts.getFirst());
     if (parts.size() != requireNonNull(first.remarks().pool()).size()
-        || parts.stream().anyMatch(one -> Pooling.difference(first, Pooling.orderOf(one)) != null)) {
+        || parts.stream()
+            .anyMatch(one -> Pooling.difference(first, Pooling.orderOf(one)) != null)) {
       throw new IllegalArgumentException(
           "to claim a pool, put in one file all the messages that made its block, and no others");
     }

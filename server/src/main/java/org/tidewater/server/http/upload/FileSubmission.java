@@ -123,9 +123,7 @@ final class FileSubmission {
         Result alone = results.get(i);
         note(
             batch.get(i),
-            alone instanceof Result.Done
-                ? take(rows.get(batch.get(i)), takers)
-                : alone);
+            alone instanceof Result.Done ? take(rows.get(batch.get(i)), takers) : alone);
         if (verdicts.get(batch.get(i)) instanceof RowVerdict.Acceptable(var row, _)) {
           verdicts.set(
               batch.get(i), new RowVerdict.Acceptable(row, needsApproval.test(requests.get(i))));
@@ -230,7 +228,7 @@ final class FileSubmission {
         Consistency consistency = created ? null : Consistency.AS_IT_STANDS;
         InstructionState state =
             InstructionViews.state(caller.client(), instruction, nowMillis, consistency, true)
-.ofPart(row.instruction().reference());
+                .ofPart(row.instruction().reference());
         verdicts.set(
             place, new RowVerdict.Accepted(row, state, created || isOwn(place, instruction)));
       }
