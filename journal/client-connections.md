@@ -70,3 +70,26 @@ Three alternated runs of `bench` on `medium` (10,000 a second for 20 s, 32 cores
 A stream's head waited for a fresh read, which took 1.8 s [in one rehearsal](outside-check.md#a-slow-leader). The Java client heard `102 Processing` meanwhile, but a plain
 client heard nothing. Starting from the books as they stand would have given events to a token that was just revoked elsewhere. Always sending the head first
 would have turned every refusal into a closed stream. So only the head and comments go early, only after 400 ms, and only if the local books would accept the request.
+
+## Standing connections
+
+**Decision: a client that follows events keeps two idle connections at every replica, and a question standing at a follower.**
+
+After a leader's process was paused on a network of 156 ledgers, its clients made about 1,000 TLS handshakes, half of them to ask for cards. The new leader's loops stalled, so clients gave up after 1.2 s and dialled again.
+One trade waited 10.8 s. That is three tries of 1.2 s and three of 2.4 s: each try left the queue of handshakes, and joined its end with two more for the cards.
+
+| Change | Why |
+|---|---|
+| `Standby` holds spares at the leader too | A client closes what it had open at a paused leader. Spares there are still good when it resumes, so its return brings no storm either |
+| One dial at a time, at random moments, and none at a new leader for 2 s | A restarted process is cold, and a new leader has a backlog |
+| A spare sends `health` at first, and every 20 s | A replica closes a connection that shows no token in 30 s, and proxies close idle ones |
+| Cards are asked over a spare | Every reply names its card's edition, so only news needs a handshake. Replicas of 0.5.0 do that too |
+| A handshake that is waiting its turn is kept | Its calls move on, and find it further up the queue when they return |
+| `Lookout` asks a follower for a later leader | A party that is only waiting for its outcome heard of a pause from its stream's heartbeat, up to 550 ms later. It now hears when the follower does |
+| A follower is probed only after one and a half times the usual wait | At its limit, `full` made 1,070 such fresh reads a second |
+
+| Not built | Why |
+|---|---|
+| A second event stream at a follower | Every outcome would be read and sent twice, and that follower could never be spare |
+| Spares for every client | A command that lives for a second would make seven handshakes for nothing |
+| More work on resuming TLS sessions | Handshakes are now off a failover's path, and a restarted process has lost its tickets' keys |

@@ -1,5 +1,6 @@
 package org.tidewater.replica;
 
+import org.tidewater.replica.log.Vote;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -36,6 +37,8 @@ final class ClientCalls {
   private final Runnable wakeForWrite;
   private final OverloadFilter overloadFilter = new OverloadFilter(new OwnGroup());
   private final List<Runnable> eventListeners = new ArrayList<>();
+  private final List<Runnable> leaderListeners = new ArrayList<>();
+  private int notifiedLeader = Vote.NOBODY;
   private long notifiedOutcomes;
   private long lookInMillis;
 
@@ -231,6 +234,10 @@ final class ClientCalls {
     eventListeners.add(listener);
   }
 
+  void onLeader(Runnable listener) {
+    leaderListeners.add(listener);
+  }
+
   /** Passes on what applying entries has brought. */
   void tell() {
     reads.finishThrough(member.appliedIndex());
@@ -238,6 +245,10 @@ final class ClientCalls {
     if (member.ledger().outcomeCount() != notifiedOutcomes && member.fitness().isCaughtUp()) {
       notifiedOutcomes = member.ledger().outcomeCount();
       eventListeners.forEach(loop.later());
+    }
+    if (member.raft().leader() != notifiedLeader) {
+      notifiedLeader = member.raft().leader();
+      leaderListeners.forEach(loop.later());
     }
   }
 }

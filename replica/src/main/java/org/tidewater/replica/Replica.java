@@ -98,6 +98,9 @@ public interface Replica {
   /** Adds a listener for each turn in which the ledger gained outcomes. It is never removed. */
   void onEvents(Runnable listener);
 
+  /** The same, for each turn after which it knows of another leader, or of none. */
+  void onLeader(Runnable listener);
+
   ReplicaStatus status();
 
   /** May these books serve, and if not, why not? */

@@ -100,6 +100,11 @@ final class ServedReplica implements Replica, Shipper.Owner {
   }
 
   @Override
+  public void onLeader(Runnable listener) {
+    clients.onLeader(listener);
+  }
+
+  @Override
   public ReplicaStatus status() {
     RaftGroup raft = member.raft();
     return new ReplicaStatus(

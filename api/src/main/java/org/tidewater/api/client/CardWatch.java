@@ -1,5 +1,6 @@
 package org.tidewater.api.client;
 
+import io.netty.handler.codec.http.HttpResponseStatus;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -43,6 +44,8 @@ final class CardWatch {
 
   private record Waiter(int replica, Runnable go) {}
 
+  private final Session session;
+  private final Standby standby;
   private final EventLoop loop;
   private final SslContext tls;
   private final List<String> addresses;
@@ -53,10 +56,12 @@ final class CardWatch {
   private final boolean[] answered;
   private final int[] editions;
 
-  CardWatch(EventLoop loop, SslContext tls, List<String> addresses, Revocations revocations) {
-    this.loop = loop;
+  CardWatch(Session session, SslContext tls, Revocations revocations, Standby standby) {
+    this.session = session;
+    this.standby = standby;
+    this.loop = session.loop();
     this.tls = tls;
-    this.addresses = addresses;
+    this.addresses = session.profile().addresses();
     this.revocations = revocations;
     endedNanos = new long[addresses.size()];
     Arrays.fill(endedNanos, loop.ticker().nanoTime() - FRESH_NANOS);
@@ -69,7 +74,7 @@ final class CardWatch {
     return new Connection.Screen() {
       @Override
       public void connected() {
-        others(replica).filter(CardWatch.this::isStale).forEach(CardWatch.this::ask);
+        others(replica).filter(CardWatch.this::isStale).forEach(CardWatch.this::askIfNew);
       }
 
       @Override
@@ -102,9 +107,51 @@ final class CardWatch {
         && loop.ticker().nanoTime() - endedNanos[replica] >= FRESH_NANOS;
   }
 
+  /** Every reply names its replica's edition, so a standing connection saves a handshake. */
+  private void askIfNew(int replica) {
+    Connection spare = standby.idle(replica);
+    if (spare == null) {
+      ask(replica);
+      return;
+    }
+    answered[replica] = false;
+    asking.put(replica, spare);
+    spare.send(
+        session.request(replica, "health", null),
+        new Probe() {
+          private boolean hasHeard;
+
+          @Override
+          public void onHead(HttpResponse head) {
+            answered[replica] =
+                head.status().equals(HttpResponseStatus.OK)
+                    && head.headers().getInt(Wire.EDITION_HEADER, 0) == editions[replica];
+            if (answered[replica]) {
+              end(replica);
+            } else {
+              ask(replica);
+            }
+            hasHeard = true;
+          }
+
+          @Override
+          public void onLost(Throwable cause, boolean sent) {
+            if (!hasHeard && !session.isClosed()) {
+              ask(replica);
+            }
+          }
+        });
+  }
+
+  private void end(int replica) {
+    asking.remove(replica);
+    endedNanos[replica] = loop.ticker().nanoTime();
+    wake();
+  }
+
   private void ask(int replica) {
-    Connection connection =
-        new Connection(loop, _ -> PATIENCE, revocations, Connection.Screen.NONE);
+    Connection connection = new Connection(loop, revocations, Connection.Screen.NONE);
+    connection.allowSilence(PATIENCE);
     answered[replica] = false;
     asking.put(replica, connection);
     connection.connect(tls, ClientProfile.socketAddress(addresses.get(replica)));
@@ -168,18 +215,12 @@ final class CardWatch {
         // Whatever answered there has no card to show, and counts as silent.
       }
       connection.close(new IOException("no longer needed"));
-      end();
+      end(replica);
     }
 
     @Override
     public void onLost(Throwable cause, boolean sent) {
-      end();
-    }
-
-    private void end() {
-      asking.remove(replica);
-      endedNanos[replica] = loop.ticker().nanoTime();
-      wake();
+      end(replica);
     }
   }
 }

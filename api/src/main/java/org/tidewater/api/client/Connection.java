@@ -1,5 +1,7 @@
 package org.tidewater.api.client;
 
+import org.tidewater.api.json.Wire;
+import io.netty.util.concurrent.ScheduledFuture;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.Bootstrap;
@@ -43,6 +45,7 @@ import org.tidewater.api.operator.Card;
 /** One TLS connection to one replica. Requests are pipelined, so load needs no more handshakes. */
 final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int MAX_CHUNK_BYTES = 64 << 10;
+  private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(Wire.HEARTBEAT_MILLIS);
 
   /**
    * Finds out what has been revoked, before the first request leaves and whenever there is news.
@@ -66,25 +69,26 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private final Deque<Exchange> waiting = new ArrayDeque<>();
   private final Deque<Integer> waitingSizes = new ArrayDeque<>();
   private final List<FullHttpRequest> unsent = new ArrayList<>();
-  private IntFunction<Duration> patience;
+  private IntFunction<Duration> patience = _ -> Duration.ZERO;
   private @Nullable Channel channel;
   private long quietNanos = Long.MAX_VALUE;
   private Runnable onQuiet = () -> {};
   private boolean secured;
   private boolean closed;
-  private boolean watching;
+  private @Nullable ScheduledFuture<?> watching;
   private boolean inHeartbeat;
   private boolean hasHeartbeats;
   private long heardNanos;
+
+  /** How long the silences before its replies have lately been. */
+  private long usualNanos;
+
   private long unansweredBytes;
 
-  /** {@code patience} says how long a request that has failed so often may wait in silence. */
-  Connection(
-      EventLoop loop, IntFunction<Duration> patience, Revocations revocations, Screen screen) {
+  Connection(EventLoop loop, Revocations revocations, Screen screen) {
     this.revocations = revocations;
     this.screen = screen;
     this.loop = loop;
-    this.patience = patience;
   }
 
   void connect(SslContext tls, InetSocketAddress address) {
@@ -117,17 +121,43 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   void allowSilence(Duration allowed) {
-    patience = _ -> allowed;
+    setPatience(_ -> allowed);
   }
 
-  /** Tells {@code listener} now and then, for as long as a request waits in so long a silence. */
+  /** Says how long a request that has failed so often may wait in silence. */
+  void setPatience(IntFunction<Duration> allowed) {
+    patience = allowed;
+    if (watching != null) {
+      watching.cancel(false);
+      watching = waiting.isEmpty() ? null : loop.schedule(this::watch, 0, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  /**
+   * Tells {@code listener} now and then, for as long as a request waits in so long a silence, and
+   * in a longer one than usual.
+   */
   void onQuiet(Duration quiet, Runnable listener) {
     quietNanos = quiet.toNanos();
     onQuiet = listener;
   }
 
   boolean isQuietFor(Duration quiet) {
-    return !waiting.isEmpty() && loop.ticker().nanoTime() - heardNanos >= quiet.toNanos();
+    return !waiting.isEmpty() && silentNanos() >= quiet.toNanos();
+  }
+
+  long silentNanos() {
+    return loop.ticker().nanoTime() - heardNanos;
+  }
+
+  /** Whether a request would leave at once, with none ahead of it. */
+  boolean isIdle() {
+    return secured && !closed && waiting.isEmpty();
+  }
+
+  /** Whether its handshake is under way, and nobody waits for it. */
+  boolean isOpening() {
+    return !secured && !closed && waiting.isEmpty();
   }
 
   /** Back-pressure: what is not read stays with the sender. */
@@ -164,7 +194,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     } else {
       unsent.add(request);
     }
-    if (!watching) {
+    if (watching == null) {
       watch();
     }
   }
@@ -175,15 +205,25 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     closed = true;
-    unsent.forEach(FullHttpRequest::release);
     var _ = requireNonNull(channel).close();
-    for (Exchange lost = waiting.poll(); lost != null; lost = waiting.poll()) {
-      lost.onLost(explained(cause), secured);
-    }
+    loseWaiting(cause);
+  }
+
+  private void loseWaiting(Throwable cause) {
+    List<Exchange> lost = List.copyOf(waiting);
+    unsent.forEach(FullHttpRequest::release);
+    unsent.clear();
+    waiting.clear();
+    waitingSizes.clear();
+    unansweredBytes = 0;
+    lost.forEach(exchange -> exchange.onLost(explained(cause), secured));
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+    if (part instanceof HttpResponse) {
+      usualNanos += (Math.min(silentNanos(), HEARTBEAT_NANOS) - usualNanos) / 8;
+    }
     heardNanos = loop.ticker().nanoTime();
     Exchange exchange = waiting.peek();
     if (exchange == null || part.decoderResult().isFailure()) {
@@ -290,23 +330,27 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void watch() {
-    watching = !closed && !waiting.isEmpty();
-    if (!watching) {
+    watching = null;
+    if (closed || waiting.isEmpty()) {
       return;
     }
     Duration allowed = patience.apply(waiting.getFirst().failedAttempts());
-    long silentNanos = loop.ticker().nanoTime() - heardNanos;
+    long silentNanos = silentNanos();
     long leftNanos = allowed.toNanos() - silentNanos;
     // Slowness explains neither a missing handshake nor heartbeats that have stopped.
     if (secured && !hasHeartbeats) {
       leftNanos = Math.max(leftNanos, waiting.getFirst().overtimeNanos(silentNanos));
     }
     if (leftNanos > 0) {
-      long nextNanos = Math.min(leftNanos, quietNanos - silentNanos % quietNanos);
-      var _ = loop.schedule(this::watch, nextNanos, TimeUnit.NANOSECONDS);
-      if (silentNanos >= quietNanos) {
+      long overdueNanos = Math.max(quietNanos, usualNanos * 3 / 2);
+      long nextNanos = Math.min(leftNanos, overdueNanos - silentNanos % overdueNanos);
+      watching = loop.schedule(this::watch, nextNanos, TimeUnit.NANOSECONDS);
+      if (silentNanos >= overdueNanos) {
         onQuiet.run();
       }
+    } else if (!secured && requireNonNull(channel).isActive()) {
+      // It keeps its place in the replica's queue of handshakes, which TLS gives ten seconds.
+      loseWaiting(new Overtime.Silence(Duration.ofNanos(silentNanos)));
     } else {
       close(new Overtime.Silence(Duration.ofNanos(silentNanos)));
     }

@@ -74,6 +74,7 @@ final class Session {
   private final BitSet unreachable = new BitSet();
 
   private final LeaderProbe leaderProbe = new LeaderProbe(this);
+  private final Standby standby;
   private int current;
   private int failuresInARow;
   private boolean closed;
@@ -85,7 +86,6 @@ final class Session {
       ClientProfile profile,
       ClientOptions options) {
     this.revocations = revocations;
-    this.cardWatch = new CardWatch(loop, tls, profile.addresses(), revocations);
     this.loop = loop;
     this.tls = tls;
     this.profile = profile;
@@ -93,6 +93,8 @@ final class Session {
     this.basePath = Wire.LEDGERS_PATH + profile.ledger() + "/";
     this.authorization = new AsciiString("Bearer " + profile.token());
     this.replicas = profile.addresses().size();
+    this.standby = new Standby(this, replicas);
+    this.cardWatch = new CardWatch(this, tls, revocations, standby);
     this.shunnedUntilNanos = new long[replicas];
     Arrays.fill(shunnedUntilNanos, nanoTime());
     this.current = options.pinned().orElse(0);
@@ -218,6 +220,9 @@ final class Session {
 
   /** The same, for a stream that has heartbeats. */
   Connection connectStream() {
+    if (mayRoam()) {
+      standby.keep();
+    }
     int replica = current;
     Connection connection = connect(replica, false);
     connection.onQuiet(HEARTBEAT_OVERDUE, () -> probeLeader(replica));
@@ -225,11 +230,32 @@ final class Session {
   }
 
   Connection connect(int replica, boolean forFiles) {
-    Connection connection =
-        new Connection(
-            loop, failures -> patience(failures, forFiles), revocations, cardWatch.screen(replica));
+    Connection spare = standby.take(replica);
+    Connection connection = spare == null ? dial(replica) : spare;
+    connection.setPatience(failures -> patience(failures, forFiles));
+    return connection;
+  }
+
+  /** Gives back what {@link #connectStream} gave. A handshake that is under way is not wasted. */
+  void hangUp(int replica, Connection connection) {
+    if (connection.isOpening()) {
+      standby.add(replica, connection);
+    } else {
+      connection.close(new IOException("no longer needed"));
+    }
+  }
+
+  Connection dial(int replica) {
+    Connection connection = new Connection(loop, revocations, cardWatch.screen(replica));
     connection.connect(tls, ClientProfile.socketAddress(profile.addresses().get(replica)));
     return connection;
+  }
+
+  /** Hears that this replica has come to lead. */
+  void follow(int leader) {
+    if (leader >= 0 && leader < replicas && leader != current && !unreachable.get(leader)) {
+      abandon(current, leader);
+    }
   }
 
   private void probeLeader(int silent) {
@@ -300,6 +326,7 @@ final class Session {
     List.copyOf(subscriptions).forEach(Subscription::close);
     connections.values().forEach(open -> open.close(new IOException("the client was closed")));
     cardWatch.close();
+    standby.close();
     List.copyOf(postponed).forEach(Runnable::run);
   }
 
@@ -330,6 +357,7 @@ final class Session {
   private void moveTo(int replica) {
     if (options.pinned().isEmpty() && replica != current) {
       current = replica;
+      standby.noteMove();
       loop.execute(() -> List.copyOf(subscriptions).forEach(Subscription::followSession));
     }
   }

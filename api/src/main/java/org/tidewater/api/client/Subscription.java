@@ -111,9 +111,9 @@ public final class Subscription implements AutoCloseable {
     hangUp(dropped);
   }
 
-  private static void hangUp(@Nullable Stream dropped) {
+  private void hangUp(@Nullable Stream dropped) {
     if (dropped != null) {
-      dropped.connection.close(new IOException("no longer needed"));
+      session.hangUp(dropped.replica, dropped.connection);
     }
   }
 

@@ -37,6 +37,9 @@ public final class Wire {
   /** In a follower's reply: the leader's place. */
   public static final String LEADER_HEADER = "tidewater-leader";
 
+  /** The longest that a replica holds back its answer while it knows of no later leader. */
+  public static final int LEADER_WAIT_SECONDS = 20;
+
   public static final String LAST_EVENT_HEADER = "last-event-id";
 
   /** How long a replica goes on sending the rows of a file that met overload or a failover. */

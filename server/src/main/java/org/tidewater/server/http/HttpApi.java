@@ -245,6 +245,7 @@ public final class HttpApi {
       case AUDIT -> HistoryEndpoints.auditExport(request, reply);
       case STATUS -> ReadSteps.take(caller, reply, () -> ReadEndpoints.status(request, reply));
       case HEALTH -> ReadEndpoints.health(request, reply);
+      case LEADER -> ReadEndpoints.leader(request, reply);
       case PROCESS -> reply.ok(ProcessUse.figures(caller.replica().status().term()));
       case METRICS -> ReadSteps.take(caller, reply, () -> sendMetrics(caller, reply));
       case RAISE_LIMIT -> LimitEndpoints.raise(caller, body, reply);

@@ -118,6 +118,25 @@ class ClientFailoverTest extends WithClient {
   }
 
   @Test
+  void aQuestionForALaterLeaderStandsUntilThereIsOne() throws Exception {
+    ScriptedReplica follower = rig.replicas.getFirst();
+    follower.leader = 1;
+    assertThat(rig.send(ApiRig.DESK, "GET", "leader", "").body())
+        .isEqualTo("{\"replica\":0,\"term\":1,\"leader\":1}");
+    String question =
+        "GET /v1/ledgers/csd/leader?after_term=1 HTTP/1.1\r\nConnection: close\r\nAuthorization: Bearer ";
+
+    try (SSLSocket socket = rig.open(question + ApiRig.DESK + "\r\n\r\n")) {
+      client.issue(issue(1)).join();
+      follower.leader = 2;
+      follower.term = 2;
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .endsWith("{\"replica\":0,\"term\":2,\"leader\":2}");
+    }
+  }
+
+  @Test
   void hearsHeartbeatsFromASlowReplica() throws IOException {
     rig.replicas.getFirst().slow = true;
     String request =

@@ -1,5 +1,9 @@
 package org.tidewater.server.http;
 
+import java.nio.channels.SocketChannel;
+import java.nio.channels.ServerSocketChannel;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -381,6 +385,68 @@ class ClientPatienceTest {
     say(leader, 0, event(1) + event(2));
     assertThat(heard.poll(30, SECONDS)).isEqualTo(2);
     assertThat(follower.closeFuture().await(30, SECONDS)).isTrue();
+  }
+
+  @Test
+  void aClientThatFollowsEventsMovesWithItsGroupAndDialsNobody() throws Exception {
+    Set<Channel> known = ConcurrentHashMap.newKeySet();
+    CompletableFuture<Runnable> election = new CompletableFuture<>();
+    Map<String, Channel> atSuccessor = new ConcurrentHashMap<>();
+    LedgerClient client =
+        serve(
+            new ClientOptions(
+                Duration.ofMinutes(1), Duration.ofMinutes(1), true, OptionalInt.empty()),
+            (replica, path, channel) -> {
+              if (path.endsWith("after_term=0")) {
+                say(channel, 0, leader(replica, 1, 0));
+              } else if (path.contains("after_term")) {
+                election.complete(() -> say(channel, 0, leader(replica, 2, 2)));
+              } else if (path.contains("health") || path.contains("card")) {
+                known.add(channel);
+                say(channel, 0, OK + NO_EVENTS);
+              } else if (replica == 2) {
+                atSuccessor.put(path.contains("stream") ? "stream" : "call", channel);
+              } else if (path.contains("stream")) {
+                say(channel, 0, ENDLESS);
+              }
+            });
+    var _ = client.follow(0, _ -> {});
+    loop.pass(ofSeconds(10));
+    Set<Channel> standing = Set.copyOf(known);
+
+    election.resultNow().run();
+    loop.pass(Duration.ofMillis(100));
+    var _ = client.open("main");
+    loop.pass(Duration.ofMillis(100));
+
+    assertThat(atSuccessor).containsOnlyKeys("stream", "call");
+    assertThat(atSuccessor.values()).isSubsetOf(standing);
+  }
+
+  private static String leader(int replica, int term, int leader) {
+    String json = "{\"replica\":%d,\"term\":%d,\"leader\":%d}".formatted(replica, term, leader);
+    return OK + "content-length: " + json.length() + "\r\n\r\n" + json;
+  }
+
+  @Test
+  void aHandshakeThatIsWaitingItsTurnIsNotBegunAgain() throws Exception {
+    try (ServerSocketChannel busy =
+        ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+      busy.configureBlocking(false);
+      ClientProfile all = listen((_, _, _) -> {});
+      String address = Address.loopback(busy.socket().getLocalPort()).toString();
+      LedgerClient client =
+          connector.client(
+              new ClientProfile(all.ledger(), List.of(address), all.caFile(), all.token()), HASTY);
+
+      assertThat(loop.within(ofSeconds(8), client.open("main"))).isNotDone();
+
+      try (SocketChannel first = busy.accept();
+          SocketChannel second = busy.accept()) {
+        assertThat(first).isNotNull();
+        assertThat(second).isNull();
+      }
+    }
   }
 
   private static String event(int number) {

@@ -110,6 +110,7 @@ final class ScriptedReplica implements Replica {
 
   volatile Set<ClockAlarm> clockAlarms = Set.of();
   volatile int leader;
+  volatile int term = 1;
 
   private final Ledger ledger;
   private final int place;
@@ -117,7 +118,9 @@ final class ScriptedReplica implements Replica {
   private final Queue<Runnable> lateAnswers = new ArrayDeque<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private final List<Command.Request> delayed = new CopyOnWriteArrayList<>();
+  private final List<Runnable> leaderListeners = new ArrayList<>();
   private long seenOutcomes;
+  private int seenTerm = 1;
 
   ScriptedReplica(Ledger ledger, int place) {
     this.ledger = ledger;
@@ -140,6 +143,10 @@ final class ScriptedReplica implements Replica {
     }
     for (int due = calls.size(); due > 0 && connected && !slow; due--) {
       calls.remove().run();
+    }
+    if (seenTerm != term) {
+      seenTerm = term;
+      leaderListeners.forEach(Runnable::run);
     }
     long outcomes = locked(Ledger::outcomeCount);
     if (connected && outcomes != seenOutcomes) {
@@ -244,6 +251,11 @@ final class ScriptedReplica implements Replica {
   }
 
   @Override
+  public void onLeader(Runnable listener) {
+    leaderListeners.add(listener);
+  }
+
+  @Override
   public StoreStatus objectStore() {
     return new StoreStatus(0, 0, 0, 0, Set.of());
   }
@@ -274,7 +286,7 @@ final class ScriptedReplica implements Replica {
             ? ReplicaStatus.Phase.DIVERGED
             : connected ? phase : ReplicaStatus.Phase.CATCHING_UP,
         connected && !electing ? OptionalInt.of(leader) : OptionalInt.empty(),
-        1,
+        term,
         0,
         0,
         calls.size());

@@ -1,5 +1,7 @@
 package org.tidewater.server.http.caller;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ public final class ServedLedger {
   private final ListingRoom listings = new ListingRoom();
   private final RefusalCounts refusals = new RefusalCounts();
   private final StreamRoom streams = new StreamRoom();
+  private final Set<Runnable> leaderWatchers = new LinkedHashSet<>();
 
   /** All the replicas of one loop share {@code turns}. */
   public ServedLedger(Replica replica, List<Credential> credentials, ReadTurns turns) {
@@ -46,6 +49,13 @@ public final class ServedLedger {
             () -> replica.inspect().limits().memoryBytes(), System::nanoTime, MemoryBudget.OWN);
     this.authenticator = new Authenticator(this, credentials);
     replica.onEvents(streams::announceEvents);
+    replica.onLeader(() -> List.copyOf(leaderWatchers).forEach(Runnable::run));
+  }
+
+  /** Runs the watcher whenever another replica leads, or none. Gives the step that ends that. */
+  public Runnable watchLeader(Runnable watcher) {
+    leaderWatchers.add(watcher);
+    return () -> leaderWatchers.remove(watcher);
   }
 
   Replica replica() {

@@ -1,5 +1,8 @@
 package org.tidewater.server.http.read;
 
+import org.tidewater.api.json.KnownLeader;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Future;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -170,5 +173,30 @@ public final class ReadEndpoints {
   public static void health(Request request, Reply reply) {
     ApiError trouble = request.caller().ledger().whyNotReady();
     HealthChecks.answer(trouble != null ? trouble : HealthChecks.whyHeapIsTooSmall(), reply);
+  }
+
+  public static void leader(Request request, Reply reply) {
+    long afterTerm = request.number("after_term", 0, Integer.MAX_VALUE, -1);
+    Replica replica = request.caller().replica();
+    Runnable answer =
+        () -> {
+          ReplicaStatus status = replica.status();
+          Integer leader = status.leader().isPresent() ? status.leader().getAsInt() : null;
+          reply.guard(() -> reply.ok(new KnownLeader(status.replica(), status.term(), leader)));
+        };
+    Runnable review =
+        () -> {
+          ReplicaStatus status = replica.status();
+          if (status.leader().isPresent() && status.term() > afterTerm) {
+            answer.run();
+          }
+        };
+    Future<?> timer = reply.loop().schedule(answer, Wire.LEADER_WAIT_SECONDS, TimeUnit.SECONDS);
+    Runnable leave = request.caller().ledger().watchLeader(review);
+    reply.whenReleased(() -> {
+      timer.cancel(false);
+      leave.run();
+    });
+    review.run();
   }
 }

@@ -72,6 +72,7 @@ public enum Endpoint {
   STATUS("GET", "status"),
   NEIGHBOURS("GET", "neighbours"),
   HEALTH("GET", "health"),
+  LEADER("GET", "leader"),
   METRICS("GET", "metrics"),
   PROCESS("GET", "metrics/process"),
   CONDITION("GET", "condition"),
@@ -298,6 +299,7 @@ public enum Endpoint {
       case AUDIT, CONDITION, MESSAGES -> List.of("consistency");
       case BACKUP -> List.of("since");
       case STATUS -> List.of("hash");
+      case LEADER -> List.of("after_term");
       default -> List.of();
     };
   }
