@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.TestNetwork.Hop;
 import org.tidewater.ledger.command.ByName;
@@ -356,20 +355,22 @@ class RebuildByNameTest extends RebuildFixture {
     rebuild("beta");
 
     assertThat(net.applyAsSent("beta", purchase)).isEqualTo(refused(Refusal.BOOKS_LOST));
-    assertThat(claim("beta", purchase)).isEqualTo(refused(Refusal.NOTHING_TO_CLAIM));
+    assertThat(claim("beta", purchase)).isEqualTo(refused(Refusal.SETTLED_OTHERWISE));
     net.apply("beta", new Clearing.Allocate(hashInSuspense("beta"), null, MAIN));
+    assertSettled(claim("beta", purchase));
     assertItSettledOnce("beta");
   }
 
   @Test
-  @ExpectedToFail(value = "unmarked-purchase-is-not-found", withExceptions = AssertionError.class)
   void itCannotBeInstructedAnewMeanwhile() {
     Command.Instruct purchase = order("beta", "one", 40, 390, 0);
     buyWithNoMark(purchase);
     rebuild("beta");
     goOn("beta");
 
-    assertThat(net.apply("beta", purchase)).isEqualTo(refused(Refusal.UNCLAIMED_SETTLEMENT));
+    assertThat(net.apply("beta", purchase)).isEqualTo(refused(Refusal.SETTLED_OTHERWISE));
+    assertThat(net.apply("beta", order("beta", "two", 40, 390, 0)))
+        .isEqualTo(refused(Refusal.UNCLAIMED_SETTLEMENT));
   }
 
   /** Alpha confirms the match under the hash of a plain sale by ticket, and then behaves again. */
