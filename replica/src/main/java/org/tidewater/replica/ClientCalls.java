@@ -1,6 +1,5 @@
 package org.tidewater.replica;
 
-import org.tidewater.replica.log.Vote;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -19,6 +18,7 @@ import org.tidewater.replica.answer.ClockAlarm;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.consensus.LogClock;
 import org.tidewater.replica.log.Requests;
+import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.read.FreshReads;
 import org.tidewater.replica.write.OverloadFilter;

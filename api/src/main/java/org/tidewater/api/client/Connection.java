@@ -1,7 +1,5 @@
 package org.tidewater.api.client;
 
-import org.tidewater.api.json.Wire;
-import io.netty.util.concurrent.ScheduledFuture;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.Bootstrap;
@@ -26,6 +24,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
@@ -40,6 +39,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.Wire;
 import org.tidewater.api.operator.Card;
 
 /** One TLS connection to one replica. Requests are pipelined, so load needs no more handshakes. */

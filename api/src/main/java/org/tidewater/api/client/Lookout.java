@@ -53,8 +53,7 @@ final class Lookout implements Exchange {
         connection = spare;
         askedNanos = session.nanoTime();
         spare.allowSilence(PATIENCE);
-        FullHttpRequest request =
-            session.request(asked, "leader?after_term=" + term, null);
+        FullHttpRequest request = session.request(asked, "leader?after_term=" + term, null);
         request.headers().remove(Wire.HEARTBEAT_HEADER);
         spare.send(request, this);
       }

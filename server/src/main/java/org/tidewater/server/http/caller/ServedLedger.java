@@ -1,9 +1,9 @@
 package org.tidewater.server.http.caller;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ErrorCode;

@@ -1,15 +1,15 @@
 package org.tidewater.server.http.read;
 
-import org.tidewater.api.json.KnownLeader;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Future;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.BalancePage;
+import org.tidewater.api.json.KnownLeader;
 import org.tidewater.api.json.LedgerStatus;
 import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Wire;
