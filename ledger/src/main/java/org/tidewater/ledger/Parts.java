@@ -169,8 +169,8 @@ final class Parts {
     parties.allocator().changed(account, asset);
   }
 
-  private void posted(Account account, Asset asset, long amount, Cause cause) {
-    journal.post(account, asset, amount, cause);
+  private void posted(Account account, Asset asset, long amount, long balance, Cause cause) {
+    journal.post(account, asset, amount, balance, cause);
     if (amount < 0) {
       parties.allocator().debited(asset);
     }

@@ -10,6 +10,9 @@ public final class Account {
   private final Accounts accounts;
   private final int id;
 
+  /** 0 until it is wanted. */
+  private int pathHash;
+
   Account(Accounts accounts, int id) {
     this.accounts = accounts;
     this.id = id;
@@ -33,7 +36,10 @@ public final class Account {
 
   /** The hash code of its path's text, which is the same on every replica. */
   public int pathHash() {
-    return accounts.names.hash(id);
+    if (pathHash == 0) {
+      pathHash = accounts.names.hash(id);
+    }
+    return pathHash;
   }
 
   /** The settled balance, including what is locked. */
@@ -59,8 +65,7 @@ public final class Account {
 
   /** Notes the link position of the SETTLED that has just changed this omnibus. */
   public void markPosted(Asset asset, long linkPosition) {
-    long key = Figure.SINCE.of(asset);
-    var _ = accounts.holdings.change(id, key, linkPosition - accounts.holdings.first(id, key), 0);
+    accounts.holdings.setSince(id, asset, linkPosition);
   }
 
   /** Where it last appears on a tape. See {@link Trails}. */

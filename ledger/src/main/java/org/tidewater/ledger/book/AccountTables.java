@@ -37,11 +37,20 @@ final class AccountTables {
     return page < pages.length ? pages[page][account & IN_PAGE] : Figures.NONE;
   }
 
+  /** The same, as a table that no frozen copy shares. */
+  long[] own(int account) {
+    long[] table = get(account);
+    if (Figures.generation(table) != generation && table != Figures.NONE) {
+      table = table.clone();
+      put(account, table);
+    }
+    return table;
+  }
+
   /** Returns the account's table. */
   long[] add(int account, long key, long firstBy, long secondBy) {
-    long[] before = get(account);
-    boolean isOwn = before == Figures.NONE || Figures.generation(before) == generation;
-    long[] after = figures.add(isOwn ? before : before.clone(), key, firstBy, secondBy);
+    long[] before = own(account);
+    long[] after = figures.add(before, key, firstBy, secondBy);
     if (after != before) {
       put(account, after);
     }

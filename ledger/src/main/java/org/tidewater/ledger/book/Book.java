@@ -30,7 +30,7 @@ import org.tidewater.protocol.wire.ByteReader;
 public final class Book {
   /** Hears of every change to a balance, just after it. */
   public interface Recorder {
-    void post(Account account, Asset asset, long amount, Cause cause);
+    void post(Account account, Asset asset, long amount, long balance, Cause cause);
   }
 
   private final Accounts accounts;
@@ -198,15 +198,29 @@ public final class Book {
   }
 
   public void lock(ResolvedLeg stake) {
-    change(stake, 0, 1);
+    for (int share = 0; share < stake.shares(); share++) {
+      var _ = change(stake.account(share), stake.asset(), 0, stake.units(share));
+    }
   }
 
   public void release(ResolvedLeg stake) {
-    change(stake, 0, -1);
+    for (int share = 0; share < stake.shares(); share++) {
+      var _ = change(stake.account(share), stake.asset(), 0, -stake.units(share));
+      onChanged.accept(stake.account(share), stake.asset());
+    }
   }
 
-  public void debitLocked(ResolvedLeg stake, Cause cause) {
-    post(stake, -1, -1, cause);
+  /** Books a leg that has settled: a debit of what it had locked, or a credit. */
+  public void settle(ResolvedLeg stake, Direction direction, Cause cause) {
+    for (int share = 0; share < stake.shares(); share++) {
+      var _ = settle(stake.account(share), stake.asset(), stake.units(share), direction, cause);
+    }
+  }
+
+  /** The same for one account. Returns its balance. */
+  public long settle(Account account, Asset asset, long units, Direction direction, Cause cause) {
+    long amount = direction == Direction.OUT ? -units : units;
+    return post(account, asset, amount, Math.min(amount, 0), cause);
   }
 
   /**
@@ -217,32 +231,40 @@ public final class Book {
   }
 
   public void debit(ResolvedLeg stake, Cause cause) {
-    post(stake, -1, 0, cause);
+    post(stake, -1, cause);
   }
 
   public void credit(ResolvedLeg stake, Cause cause) {
-    post(stake, 1, 0, cause);
+    post(stake, 1, cause);
   }
 
-  private void post(ResolvedLeg stake, int balanceSign, int lockedSign, Cause cause) {
-    change(stake, balanceSign, lockedSign);
-    if (balanceSign < 0 && stake.asset().tree() == Tree.CASH && total(stake.asset()) == 0) {
-      spentCurrencies.add(stake.asset());
-    }
+  private void post(ResolvedLeg stake, int sign, Cause cause) {
     for (int share = 0; share < stake.shares(); share++) {
-      recorder.post(stake.account(share), stake.asset(), balanceSign * stake.units(share), cause);
+      var _ = post(stake.account(share), stake.asset(), sign * stake.units(share), 0, cause);
     }
   }
 
-  private void change(ResolvedLeg stake, int balanceSign, int lockedSign) {
-    long key = Figure.HELD.of(stake.asset());
-    for (int share = 0; share < stake.shares(); share++) {
-      long units = stake.units(share);
-      change(stake.account(share).id(), key, balanceSign * units, lockedSign * units);
-      if (balanceSign > lockedSign || balanceSign < 0) {
-        onChanged.accept(stake.account(share), stake.asset());
-      }
+  private long post(Account account, Asset asset, long amount, long lockedBy, Cause cause) {
+    long balance = change(account, asset, amount, lockedBy);
+    if (balance == 0 && asset.tree() == Tree.CASH && total(asset) == 0) {
+      spentCurrencies.add(asset);
     }
+    onChanged.accept(account, asset);
+    recorder.post(account, asset, amount, balance, cause);
+    return balance;
+  }
+
+  /** Returns the balance. */
+  private long change(Account account, Asset asset, long balanceBy, long lockedBy) {
+    int id = account.id();
+    long key = Figure.HELD.of(asset);
+    long balance = accounts.holdings.adjust(id, key, balanceBy, lockedBy);
+    if (balance == Figures.UNUSUAL) {
+      change(id, key, balanceBy, lockedBy);
+      return accounts.holdings.first(id, key);
+    }
+    totals.changed(id, key, balanceBy, lockedBy, 0);
+    return balance;
   }
 
   /** Counts a leg that an open instruction is to receive or pay, or with -1 stops counting it. */

@@ -36,6 +36,8 @@ final class Figures {
   private static final long FREE = 0;
   private static final int FEWEST_ROWS = 4;
 
+  static final long UNUSUAL = -1;
+
   /** It has no room, so adding to it gives a new table. */
   static final long[] NONE = new long[HEADER + WIDTH];
 
@@ -95,6 +97,34 @@ final class Figures {
   long touchRows(long[] table, long key) {
     int row = home(table, key);
     return table[row] + table[Math.min(row + 2 * WIDTH, table.length) - 1];
+  }
+
+  /**
+   * The usual case of {@link #add}, in which no row comes or goes. Returns the row's first number,
+   * or {@link #UNUSUAL} with nothing changed.
+   */
+  long adjust(long[] table, long key, long firstBy, long secondBy) {
+    int row = find(table, key);
+    long first = table[row + FIRST] + firstBy;
+    long second = table[row + SECOND] + secondBy;
+    if (table[row] == FREE || first <= 0 || second < 0 || second > first) {
+      return UNUSUAL;
+    }
+    table[row + FIRST] = first;
+    table[row + SECOND] = second;
+    table[CHECK] += weigh(key, firstBy, secondBy);
+    return first;
+  }
+
+  /** Sets the first number of a row. False, with nothing changed, if that row would come or go. */
+  boolean replace(long[] table, long key, long first) {
+    int row = find(table, key);
+    if (table[row] == FREE || first <= 0) {
+      return false;
+    }
+    table[CHECK] += weigh(key, first - table[row + FIRST], 0);
+    table[row + FIRST] = first;
+    return true;
   }
 
   /** Adds to a row's numbers. Returns the table, or the one that now takes its place. */

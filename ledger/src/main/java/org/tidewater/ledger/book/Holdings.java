@@ -9,6 +9,7 @@ import org.tidewater.protocol.value.Asset;
  * Every account's figures. Most of a large ledger's accounts hold a little of one asset, and that
  * is kept in the account's own row. The others have a table, and what is due has tables of its own.
  */
+@SuppressWarnings("ReferenceEquality") // One array stands for no table.
 final class Holdings {
   /** A row in a table that has just doubled. */
   static final int ROW_BYTES = 56;
@@ -40,14 +41,14 @@ final class Holdings {
 
   /** Not of a due. */
   long first(int account, long key) {
-    return tables.has(account)
-        ? figures.first(tables.get(account), key)
-        : firstOf(numbers(account, key));
+    long[] table = tables.get(account);
+    return table != Figures.NONE ? figures.first(table, key) : firstOf(numbers(account, key));
   }
 
   long available(int account, Asset asset) {
-    if (tables.has(account)) {
-      return figures.available(tables.get(account), asset);
+    long[] table = tables.get(account);
+    if (table != Figures.NONE) {
+      return figures.available(table, asset);
     }
     long numbers = numbers(account, Figure.HELD.of(asset));
     return firstOf(numbers) - secondOf(numbers);
@@ -64,6 +65,22 @@ final class Holdings {
 
   private long numbers(int account, long key) {
     return rows.get(account, KEY) == key ? rows.get(account, NUMBERS) : 0;
+  }
+
+  /** As {@link Figures#adjust}. A lone row is unusual, since it may have to leave its table. */
+  long adjust(int account, long key, long firstBy, long secondBy) {
+    long[] table = tables.own(account);
+    return Figures.size(table) > 1
+        ? figures.adjust(table, key, firstBy, secondBy)
+        : Figures.UNUSUAL;
+  }
+
+  void setSince(int account, Asset asset, long position) {
+    long key = Figure.SINCE.of(asset);
+    long[] table = tables.own(account);
+    if (Figures.size(table) <= 1 || !figures.replace(table, key, position)) {
+      var _ = change(account, key, position - first(account, key), 0);
+    }
   }
 
   /** Returns how many more rows of figures the account now has. */
@@ -171,7 +188,7 @@ final class Holdings {
   }
 
   long touch(int account, long key) {
-    return tables.has(account) ? figures.touchRows(tables.get(account), key) : 0;
+    return figures.touchRows(tables.get(account), key);
   }
 
   Holdings freeze(AccountRows frozenRows) {

@@ -150,13 +150,19 @@ final class Totals {
   /** Follows a change that has just been made to an account. */
   void changed(int account, long key, long firstBy, long secondBy, int rowsBy) {
     if (Figure.HELD.matches(key)) {
-      int before = Figures.size(whole);
-      whole = figures.add(whole, key, firstBy, secondBy);
-      assets += Figures.size(whole) - before;
+      if (figures.adjust(whole, key, firstBy, secondBy) == Figures.UNUSUAL) {
+        int before = Figures.size(whole);
+        whole = figures.add(whole, key, firstBy, secondBy);
+        assets += Figures.size(whole) - before;
+      }
       if (large.isEmpty()) {
         return;
       }
     }
+    putOff(account, key, firstBy, secondBy, rowsBy);
+  }
+
+  private void putOff(int account, long key, long firstBy, long secondBy, int rowsBy) {
     int end = waitingWords.asInt();
     waiting[end + ACCOUNT] = account;
     waiting[end + KEY] = key;

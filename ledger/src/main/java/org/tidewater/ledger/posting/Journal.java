@@ -84,9 +84,8 @@ public final class Journal {
   }
 
   /** Records a change that the book has just made. */
-  public void post(Account account, Asset asset, long amount, Cause cause) {
-    long nowMillis = context.nowMillis();
-    lines.post(nowMillis, account, asset, amount, account.balance(asset), cause);
+  public void post(Account account, Asset asset, long amount, long balance, Cause cause) {
+    lines.post(context.nowMillis(), account, asset, amount, balance, cause);
     noteChange();
   }
 
@@ -112,6 +111,7 @@ public final class Journal {
     } else if (hasShippedPages()) {
       forgetOld();
     }
+    tape.checkAll();
   }
 
   /** A store may delete old objects by the date, so even an idle ledger must forget their pages. */

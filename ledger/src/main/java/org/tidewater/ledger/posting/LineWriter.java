@@ -27,19 +27,18 @@ final class LineWriter {
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
   // A slot of accounts is its account's id plus one, and then these, from its last postings.
+  private static final int ACCOUNT = 0;
   private static final int CHILD_POSITION = 1;
   private static final int ASSET = 2;
   private static final int BALANCE = 3;
-  private static final int ACCOUNT_WORDS = 4;
 
   private final Book book;
   private final Tape tape;
   private final boolean booksBothLegs;
-  private final ByteWriter line = new ByteWriter();
   private final Words parentPositions = new Words(2);
 
   /** Empty until wanted, as is the next. */
-  private final Words accounts = new Words(0);
+  private Slots accounts = new Slots(0);
 
   private final Words assets = new Words(0);
   private long sequence;
@@ -47,7 +46,7 @@ final class LineWriter {
   private @Nullable ClientId client;
 
   /** The hash of the last proof. */
-  private final HashSlots proven = new HashSlots(1);
+  private final Slots proven = new Slots(1);
 
   /** Null until wanted, and always at a ledger that is in one tree. */
   private @Nullable RecentProofs recent;
@@ -72,49 +71,63 @@ final class LineWriter {
   void post(long nowMillis, Account account, Asset asset, long amount, long balance, Cause cause) {
     makeSlots();
     int accountSlot = slotOf(account.pathHash());
-    int at = ACCOUNT_WORDS * accountSlot;
-    boolean known = accounts.get(at) == account.id() + 1L;
+    long owner = account.id() + 1L;
+    boolean known = accounts.get(accountSlot, ACCOUNT) == owner;
+    long lastPosition = known ? accounts.get(accountSlot, CHILD_POSITION) : 0;
     // A balance that does not add up is spelt out, so an audit still finds it.
     boolean continued =
         known
-            && accounts.get(at + ASSET) == asset.packed()
-            && accounts.get(at + BALANCE) + amount == balance;
+            && accounts.get(accountSlot, ASSET) == asset.packed()
+            && accounts.get(accountSlot, BALANCE) + amount == balance;
+    long position = cause.childPosition() == 0 ? lastPosition : cause.childPosition();
+    accounts.set(accountSlot, owner, position, asset.packed(), balance);
     boolean newAsset = !continued && assets.get(slotOf(asset.packed())) != asset.packed();
     int flags = flags(nowMillis, amount, cause);
     int news =
         news(cause) | (known ? 0 : LineFormat.NEW_ACCOUNT) | (newAsset ? LineFormat.NEW_ASSET : 0);
+    ByteWriter line = tape.begin();
     line.writeByte(flags | (continued ? LineFormat.CONTINUED : LineFormat.POSTING)).writeByte(news);
-    if ((flags & LineFormat.LATER) != 0) {
-      Compact.writeNumber(nowMillis - timeMillis, line);
-    }
+    writeTime(nowMillis, line);
     line.writeByte(accountSlot);
     if (!known) {
-      accounts.set(at, account.id() + 1L);
-      accounts.set(at + CHILD_POSITION, 0);
-      account.writePath(line);
-      if (hasTrails()) {
-        writeLink(account.extendTrail(Trails.Kind.POSTINGS, stretch));
-      }
+      writeAccount(account, line);
     }
     if (!continued) {
-      writeAsset(asset, newAsset);
+      writeAsset(asset, newAsset, line);
     }
     Compact.writeNumber(Math.abs(amount), line);
     if (!continued) {
       Compact.writeNumber(balance, line);
     }
-    accounts.set(at + ASSET, asset.packed());
-    accounts.set(at + BALANCE, balance);
-    writePosition(cause.parentPosition(), parentPositions, LineFormat.treeOf(asset));
-    writePosition(cause.childPosition(), accounts, at + CHILD_POSITION);
-    writeProof(cause.proof(), flags);
-    writeOrigin(cause, news);
+    if (cause.parentPosition() != 0) {
+      int tree = LineFormat.treeOf(asset);
+      Compact.writeNear(cause.parentPosition(), parentPositions.get(tree), line);
+      parentPositions.set(tree, cause.parentPosition());
+    }
+    if (cause.childPosition() != 0) {
+      Compact.writeNear(position, lastPosition, line);
+    }
+    writeProof(cause.proof(), flags, line);
+    writeOrigin(cause, news, line);
     if (cause.receipt() != null) {
       cause.receipt().write(nowMillis, line);
     }
     sequence++;
-    timeMillis = nowMillis;
-    append();
+    append(line);
+  }
+
+  private void writeTime(long nowMillis, ByteWriter line) {
+    if (nowMillis != timeMillis) {
+      Compact.writeNumber(nowMillis - timeMillis, line);
+      timeMillis = nowMillis;
+    }
+  }
+
+  private void writeAccount(Account account, ByteWriter line) {
+    account.writePath(line);
+    if (hasTrails()) {
+      writeLink(account.extendTrail(Trails.Kind.POSTINGS, stretch), line);
+    }
   }
 
   /** A plain instruction takes four bytes and its reference. */
@@ -123,6 +136,7 @@ final class LineWriter {
     boolean spelt =
         own == null || !own.value().equals(action.actor().name()) || !action.detail().isEmpty();
     boolean otherClient = own != null && !own.equals(client);
+    ByteWriter line = tape.begin();
     line.writeByte(
         LineFormat.ACTION
             | (nowMillis == timeMillis ? 0 : LineFormat.LATER)
@@ -130,10 +144,7 @@ final class LineWriter {
             | (own == null ? 0 : LineFormat.HAS_CLIENT)
             | (otherClient ? LineFormat.OTHER_CLIENT : 0)
             | (spelt ? LineFormat.SPELT_OUT : 0));
-    if (nowMillis != timeMillis) {
-      Compact.writeNumber(nowMillis - timeMillis, line);
-      timeMillis = nowMillis;
-    }
+    writeTime(nowMillis, line);
     if (own != null && otherClient) {
       client = own;
       Compact.writeText(own.value(), line);
@@ -143,7 +154,7 @@ final class LineWriter {
       Compact.writeText(action.actor().name(), line);
       Compact.writeText(action.detail(), line);
     }
-    append();
+    append(line);
   }
 
   private int flags(long nowMillis, long amount, Cause cause) {
@@ -169,7 +180,7 @@ final class LineWriter {
         | (cause.childPosition() == 0 ? 0 : LineFormat.HAS_CHILD);
   }
 
-  private void writeAsset(Asset asset, boolean isNew) {
+  private void writeAsset(Asset asset, boolean isNew, ByteWriter line) {
     line.writeByte(slotOf(asset.packed()));
     if (isNew) {
       assets.set(slotOf(asset.packed()), asset.packed());
@@ -177,14 +188,7 @@ final class LineWriter {
     }
   }
 
-  private void writePosition(long position, Words lasts, int at) {
-    if (position != 0) {
-      Compact.writeNear(position, lasts.get(at), line);
-      lasts.set(at, position);
-    }
-  }
-
-  private void writeProof(Cause.@Nullable Proof proof, int flags) {
+  private void writeProof(Cause.@Nullable Proof proof, int flags, ByteWriter line) {
     if (proof == null || (flags & LineFormat.NEW_PROOF) == 0) {
       return;
     }
@@ -206,7 +210,7 @@ final class LineWriter {
     return recent;
   }
 
-  private void writeOrigin(Cause cause, int news) {
+  private void writeOrigin(Cause cause, int news, ByteWriter line) {
     Cause.Origin origin = cause.origin();
     if (origin != null) {
       if ((news & LineFormat.NEW_CLIENT) != 0) {
@@ -232,7 +236,7 @@ final class LineWriter {
 
   private void makeSlots() {
     if (assets.length() == 0) {
-      accounts.growTo(ACCOUNT_WORDS * SLOTS);
+      accounts = new Slots(SLOTS);
       assets.growTo(SLOTS);
     }
   }
@@ -241,7 +245,7 @@ final class LineWriter {
     return stretch >= firstStretch;
   }
 
-  private void writeLink(int earlier) {
+  private void writeLink(int earlier, ByteWriter line) {
     Compact.writeNumber(earlier == 0 ? 0 : stretch - earlier + 1, line);
   }
 
@@ -267,13 +271,14 @@ final class LineWriter {
   void beginCheckpoint() {
     checkpoint = tape.end();
     forgetSlots();
+    ByteWriter line = tape.begin();
     if (hasTrails()) {
       line.writeByte(LineFormat.BEGUN_IN_STRETCH).writeInt(stretch);
     } else {
       line.writeByte(LineFormat.BEGUN);
     }
     line.writeLong(sequence).writeLong(timeMillis);
-    append();
+    append(line);
   }
 
   /** States all of an account's balances, and returns how many it has. */
@@ -283,38 +288,39 @@ final class LineWriter {
     int balances = account.balanceCount();
     int trailEnd = account.trailEnd(Trails.Kind.POSTINGS);
     if (balances == 0 && trailEnd > Stretch.at(tape.start(), tape.pageBytes())) {
-      account.writePath(line.writeByte(LineFormat.EMPTY));
-      writeLink(trailEnd);
-      append();
+      ByteWriter line = tape.begin().writeByte(LineFormat.EMPTY);
+      account.writePath(line);
+      writeLink(trailEnd, line);
+      append(line);
     }
     return balances;
   }
 
   void carry(Account account, Asset asset, long balance) {
-    account.writePath(line.writeByte(LineFormat.CARRIED));
+    ByteWriter line = tape.begin().writeByte(LineFormat.CARRIED);
+    account.writePath(line);
     asset.write(line);
     Compact.writeNumber(balance, line);
     if (hasTrails()) {
-      writeLink(account.trailEnd(Trails.Kind.POSTINGS));
+      writeLink(account.trailEnd(Trails.Kind.POSTINGS), line);
     }
-    append();
+    append(line);
   }
 
   void carriedThrough(AccountPath account) {
-    Compact.writeText(account.value(), line.writeByte(LineFormat.THROUGH));
-    append();
+    ByteWriter line = tape.begin().writeByte(LineFormat.THROUGH);
+    Compact.writeText(account.value(), line);
+    append(line);
   }
 
   void endCheckpoint() {
     checkpoint = NONE;
     carried = null;
-    line.writeByte(LineFormat.ENDED);
-    append();
+    append(tape.begin().writeByte(LineFormat.ENDED));
   }
 
-  private void append() {
-    tape.append(line);
-    line.clear();
+  private void append(ByteWriter line) {
+    tape.finish(line);
     if (tape.end() >= nextStretchAt) {
       beginStretch();
     }
@@ -323,9 +329,9 @@ final class LineWriter {
   private void beginStretch() {
     findStretch();
     forgetSlots();
-    new Stretch(stretch, sequence, timeMillis, checkpoint, carried)
-        .write(line.writeByte(LineFormat.STRETCH));
-    append();
+    ByteWriter line = tape.begin().writeByte(LineFormat.STRETCH);
+    new Stretch(stretch, sequence, timeMillis, checkpoint, carried).write(line);
+    append(line);
   }
 
   private void findStretch() {
@@ -353,19 +359,18 @@ final class LineWriter {
   }
 
   void write(ByteWriter out) {
-    out.writeLong(sequence).writeLong(timeMillis).writeNullable(proven.get(0), HashLock::write);
+    out.writeLong(sequence).writeLong(timeMillis).writeNullable(proven.hash(0), HashLock::write);
     out.writeNullable(client, ClientId::write).writeNullable(recent, RecentProofs::write);
     out.writeLong(parentPositions.get(0)).writeLong(parentPositions.get(1));
     out.writeList(
-        IntStream.range(0, assets.length())
-            .map(slot -> ACCOUNT_WORDS * slot)
-            .filter(at -> accounts.get(at) != 0)
+        IntStream.range(0, accounts.count())
+            .filter(slot -> accounts.get(slot, ACCOUNT) != 0)
             .boxed()
             .toList(),
-        (at, to) -> {
-          book.account((int) accounts.get(at) - 1).path().write(to);
-          for (int word = 1; word < ACCOUNT_WORDS; word++) {
-            Compact.writeNumber(accounts.get(at + word), to);
+        (slot, to) -> {
+          book.account((int) accounts.get(slot, ACCOUNT) - 1).path().write(to);
+          for (int word = CHILD_POSITION; word <= BALANCE; word++) {
+            Compact.writeNumber(accounts.get(slot, word), to);
           }
         });
     out.writeList(
@@ -393,11 +398,12 @@ final class LineWriter {
     for (int left = in.readCount(); left > 0; left--) {
       makeSlots();
       Account account = book.get(AccountPath.read(in));
-      int at = ACCOUNT_WORDS * slotOf(account.pathHash());
-      accounts.set(at, account.id() + 1L);
-      for (int word = 1; word < ACCOUNT_WORDS; word++) {
-        accounts.set(at + word, Compact.readNumber(in));
-      }
+      accounts.set(
+          slotOf(account.pathHash()),
+          account.id() + 1L,
+          Compact.readNumber(in),
+          Compact.readNumber(in),
+          Compact.readNumber(in));
     }
     in.readList(Asset::read).forEach(asset -> assets.set(slotOf(asset.packed()), asset.packed()));
   }

@@ -16,7 +16,7 @@ final class RecentProofs {
   /** A length, then UTF-8. Longer references are always spelt out. */
   private static final int REFERENCE_BYTES = 40;
 
-  private final HashSlots hashes = new HashSlots(LineFormat.SLOTS);
+  private final Slots hashes = new Slots(LineFormat.SLOTS);
   private final byte[] references = new byte[REFERENCE_BYTES * LineFormat.SLOTS];
   private final int[] checksums = new int[LineFormat.SLOTS];
 
@@ -57,7 +57,7 @@ final class RecentProofs {
   void write(ByteWriter out) {
     out.writeList(
         IntStream.range(0, LineFormat.SLOTS)
-            .mapToObj(hashes::get)
+            .mapToObj(hashes::hash)
             .filter(Objects::nonNull)
             .toList(),
         (hash, to) -> {

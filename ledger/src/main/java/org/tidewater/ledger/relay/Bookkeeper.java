@@ -8,7 +8,9 @@ import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.seal.Seals;
 import org.tidewater.ledger.table.CheckedNumber;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Seal;
@@ -43,25 +45,25 @@ final class Bookkeeper {
       int other,
       Receipt.@Nullable Decision decision) {
     settled.add(1);
-    Leg leg = record.leg();
-    ResolvedLeg stake = holder.stake(leg);
+    Asset asset = record.asset();
+    Direction direction = record.direction();
     Cause cause = cause(record, holder, proof, above, decision);
-    if (record.isPayment()) {
-      book.debitLocked(stake, cause);
-    } else {
-      noteCredit(record, leg);
-      book.credit(stake, cause);
+    if (direction == Direction.IN) {
+      noteCredit(record);
     }
-    if (holder instanceof Child child) {
-      child.omnibus.markPosted(leg.asset(), cause.childPosition());
-      child.link.sendSettled(
-          leg.tree(),
-          record.cutoffMillis(),
-          record.direction(),
-          proof.secret(),
-          child.omnibus.balance(leg.asset()),
-          seal(record, child, cause.childPosition(), other).bits());
+    if (!(holder instanceof Child child)) {
+      book.settle(holder.stake(record.leg()), direction, cause);
+      return;
     }
+    long balance = book.settle(child.omnibus, asset, record.units(), direction, cause);
+    child.omnibus.markPosted(asset, cause.childPosition());
+    child.link.sendSettled(
+        asset.tree(),
+        record.cutoffMillis(),
+        direction,
+        proof.secret(),
+        balance,
+        seal(record, child, cause.childPosition(), other).bits());
   }
 
   /** A custodian or a bank needs none: its parent has seen all that it has. */
@@ -83,10 +85,11 @@ final class Bookkeeper {
     }
   }
 
-  private void noteCredit(OpenRecord record, Leg leg) {
+  private void noteCredit(OpenRecord record) {
     if (!gate.isRoot() && !gate.goesToParent(record.scope())) {
       noteReturn(record);
     } else if (record.isOwn() || !context.recentCredits().isEmpty()) {
+      Leg leg = record.leg();
       context
           .recentCredits()
           .credited(leg, record.isOwn(), book.unlockedTotal(leg.asset()), context.nowMillis());

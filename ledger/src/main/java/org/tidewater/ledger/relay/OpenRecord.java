@@ -261,6 +261,10 @@ public final class OpenRecord extends Row {
     return new Asset(get(ASSET));
   }
 
+  long units() {
+    return get(UNITS);
+  }
+
   public Leg leg() {
     return new Leg(asset(), new Amount(get(UNITS)));
   }

@@ -14,6 +14,9 @@ import org.tidewater.protocol.wire.ByteWriter;
  * The rest of a page that the next record does not fit in is zeros.
  */
 public final class Tape {
+  /** Enough for nearly any record. */
+  private static final int ROOM_TO_WRITE_IN_PLACE = 144;
+
   private final Series series;
   private final Shelf shelf;
   private final int pageBytes;
@@ -25,6 +28,12 @@ public final class Tape {
 
   /** Of the tail so far. A seal made from damaged bytes would pass for ever. */
   private final CRC32C tailChecksum = new CRC32C();
+
+  /** How many of its last bytes that has yet to take in. */
+  private final CheckedNumber unchecked = new CheckedNumber();
+
+  /** Where the record that has been begun starts in its writer. */
+  private int recordAt;
 
   private long tailPage;
   private int used;
@@ -40,27 +49,67 @@ public final class Tape {
 
   /** Returns the page on which the record starts. */
   public long append(ByteWriter record) {
-    int size = record.size();
+    long page = append(record.array(), 0, record.size());
+    checkAll();
+    return page;
+  }
+
+  /**
+   * Gives a writer for the next record, which is to be passed to {@link #finish} before anything else
+   * is appended. It mostly writes on the page itself.
+   */
+  public ByteWriter begin() {
+    boolean hasRoom = tail.length - Page.HEADER_BYTES - used > ROOM_TO_WRITE_IN_PLACE;
+    recordAt = hasRoom ? Page.HEADER_BYTES + used + 1 : 0;
+    return new ByteWriter(hasRoom ? tail : new byte[ROOM_TO_WRITE_IN_PLACE], recordAt);
+  }
+
+  /** The record is under no checksum until {@link #checkAll}, or the next read. */
+  public void finish(ByteWriter record) {
+    var _ = append(record.array(), recordAt, record.size() - recordAt);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // It asks whether the record is in place.
+  private long append(byte[] bytes, int from, int size) {
     int at = Page.HEADER_BYTES + used;
     // Most records have a length of one byte, and leave room on the page as it is.
-    if (size <= Byte.MAX_VALUE && at + 1 + size + Integer.BYTES < tail.length) {
-      noteRecord();
-      tail[at] = (byte) size;
-      record.copyTo(tail, at + 1);
-      tailChecksum.update(tail, at, 1 + size);
-      used += 1 + size;
-      return tailPage;
+    if (size > Byte.MAX_VALUE || at + 1 + size + Integer.BYTES >= tail.length) {
+      return appendInParts(Arrays.copyOfRange(bytes, from, from + size));
     }
+    noteRecord();
+    tail[at] = (byte) size;
+    if (bytes != tail) {
+      System.arraycopy(bytes, from, tail, at + 1, size);
+    }
+    unchecked.add(1 + size);
+    used += 1 + size;
+    return tailPage;
+  }
+
+  private long appendInParts(byte[] record) {
+    checkAll();
     length.clear();
-    Compact.writeNumber(record.size(), length);
-    if (pageFor(size) != tailPage) {
+    Compact.writeNumber(record.length, length);
+    if (pageFor(record.length) != tailPage) {
       put(ByteBuffer.allocate(payloadBytes - used));
     }
     long page = tailPage;
     noteRecord();
     put(length.view());
-    put(record.view());
+    put(ByteBuffer.wrap(record));
     return page;
+  }
+
+  /**
+   * Puts what has been appended under the checksum. To read each record just after writing it would
+   * wait for every earlier store that has missed the cache.
+   */
+  public void checkAll() {
+    int count = unchecked.asInt();
+    if (count > 0) {
+      tailChecksum.update(tail, Page.HEADER_BYTES + used - count, count);
+      unchecked.set(0);
+    }
   }
 
   /** The page on which a record of this size would start. */
@@ -103,6 +152,7 @@ public final class Tape {
   }
 
   private byte[] verifiedTail() {
+    checkAll();
     Damage.check(
         Damage.checksum(tail, 0, Page.HEADER_BYTES + used) == (int) tailChecksum.getValue(),
         "the newest page of history");

@@ -115,7 +115,7 @@ class BookTest {
         naive.change(path, asset, -free, 0, 0, 0);
       }
       case 1 -> {
-        book.debitLocked(stake(path, asset, locked), CAUSE);
+        book.settle(stake(path, asset, locked), Direction.OUT, CAUSE);
         naive.change(path, asset, -locked, -locked, 0, 0);
       }
       case 2 -> {
@@ -266,7 +266,7 @@ class BookTest {
   }
 
   private static Book empty(long seed) {
-    return new Book(new Salt(new Random(seed).nextLong()), (_, _) -> {}, (_, _, _, _) -> {});
+    return new Book(new Salt(new Random(seed).nextLong()), (_, _) -> {}, (_, _, _, _, _) -> {});
   }
 
   private static Book restored(byte[] bytes, long seed) {

@@ -12,7 +12,7 @@ import org.tidewater.ledger.tape.Tape;
 /** A journal with a sound chain and whatever lines a test gives it. */
 public final class WrittenJournal {
   private final Tape tape = new Tape(Series.POSTINGS, new HeapShelf(), 512);
-  private final Book book = new Book(Salt.NONE, (_, _) -> {}, (_, _, _, _) -> {});
+  private final Book book = new Book(Salt.NONE, (_, _) -> {}, (_, _, _, _, _) -> {});
   private final LineWriter writer = new LineWriter(book, tape, true);
 
   public void add(JournalLine... lines) {

@@ -37,6 +37,12 @@ public final class ByteWriter {
     bytes = new byte[capacity];
   }
 
+  /** One that goes on from this place in an array, and moves to a copy if it outgrows that. */
+  public ByteWriter(byte[] bytes, int size) {
+    this.bytes = bytes;
+    this.size = size;
+  }
+
   /** One that hands over what it has whenever it is full. The caller takes the last part. */
   public static ByteWriter inChunks(int chunkBytes, Consumer<byte[]> chunks) {
     ByteWriter writer = new ByteWriter(Math.min(256, chunkBytes));
