@@ -10,7 +10,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.Command;
@@ -73,7 +72,6 @@ class DeniedMatchTest extends RebuildFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "early-expiry-cancels-other-side", withExceptions = AssertionError.class)
   void aMatchWhoseOtherSideHasExpiredEarlyExpiresToo() {
     Handle sale = send("alpha", true);
     Handle purchase = send("beta", false);
