@@ -109,6 +109,7 @@ final class Parts {
         + counterparties.heapBytes()
         + reception.proposals().heapBytes()
         + reception.credentials().heapBytes()
+        + reception.pools().heapBytes()
         + archive.heapBytes();
   }
 
@@ -152,7 +153,8 @@ final class Parts {
             archive.sections(),
             journal.sections(),
             List.of(context.seals().ticketMarks(), suspense.section(), lostWork.section()),
-            rebuild.sections())
+            rebuild.sections(),
+            List.of(reception.pools().section()))
         .flatMap(List::stream)
         .toList();
   }

@@ -449,7 +449,7 @@ public final class Oversight {
     return result;
   }
 
-  private void record(@Nullable Action action) {
+  public void record(@Nullable Action action) {
     if (action != null) {
       journal.record(action);
     }

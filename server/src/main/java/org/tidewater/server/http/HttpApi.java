@@ -139,9 +139,7 @@ public final class HttpApi {
   Body expect(Request request, Reply reply) {
     Caller caller = request.caller();
     return switch (request.endpoint()) {
-      case UPLOAD ->
-          new Upload(request, reply, uploadStarts, writes.instructions.commands(request));
-      case CLAIM_FILE -> new Upload(request, reply, uploadStarts, writes.claims.commands(request));
+      case UPLOAD, CLAIM_FILE -> new Upload(request, reply, uploadStarts, writes.ofRows(request));
       default -> new ShortBody(caller.quota(), body -> read(request, body, reply));
     };
   }
@@ -245,6 +243,7 @@ public final class HttpApi {
       case AUDIT -> HistoryEndpoints.auditExport(request, reply);
       case STATUS -> ReadSteps.take(caller, reply, () -> ReadEndpoints.status(request, reply));
       case HEALTH -> ReadEndpoints.health(request, reply);
+      case LEADER -> ReadEndpoints.leader(request, reply);
       case PROCESS -> reply.ok(ProcessUse.figures(caller.replica().status().term()));
       case METRICS -> ReadSteps.take(caller, reply, () -> sendMetrics(caller, reply));
       case RAISE_LIMIT -> LimitEndpoints.raise(caller, body, reply);
