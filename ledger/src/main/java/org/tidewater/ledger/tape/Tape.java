@@ -55,8 +55,8 @@ public final class Tape {
   }
 
   /**
-   * Gives a writer for the next record, which is to be passed to {@link #finish} before anything else
-   * is appended. It mostly writes on the page itself.
+   * Gives a writer for the next record, which is to be passed to {@link #finish} before anything
+   * else is appended. It mostly writes on the page itself.
    */
   public ByteWriter begin() {
     boolean hasRoom = tail.length - Page.HEADER_BYTES - used > ROOM_TO_WRITE_IN_PLACE;
