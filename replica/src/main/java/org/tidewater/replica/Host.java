@@ -259,8 +259,9 @@ public final class Host implements AutoCloseable {
   }
 
   /**
-   * After a turn: until when input would only wait for a leader's next beat, or for a full machine. A driver may leave it
-   * unread until then, and take it all at one waking. The next turn may be due sooner.
+   * After a turn: until when input would only wait for a leader's next beat, or for a full machine.
+   * A driver may leave it unread until then, and take it all at one waking. The next turn may be
+   * due sooner.
    */
   public long napUntilMillis() {
     if (replicas.size() > 1) {

@@ -8,7 +8,8 @@ import java.util.function.LongSupplier;
  *
  * <p>Neighbours' messages therefore get one entry a beat, after a short burst, so that a quiet
  * ledger never waits. Clients' batches alone use up nothing, since a client that sends one at a
- * time would only be slowed. Ledgers on one host share its {@link Tempo}, and so its sync and its packets.
+ * time would only be slowed. Ledgers on one host share its {@link Tempo}, and so its sync and its
+ * packets.
  *
  * <p>An institution's work comes in a trickle, so a beat short enough for its trades would hardly
  * fill an entry. Its beat is long, and work that finds the beat used is <em>held</em> for a fixed
@@ -214,7 +215,8 @@ public final class Pace {
 
   public void proposed(long messages, boolean full, long nowMillis) {
     double stretch = stretch();
-    long beat = place.isShared() ? hostBeatMillis(place) : Math.max(1, (long) (place.beatMillis * stretch));
+    long beat =
+        place.isShared() ? hostBeatMillis(place) : Math.max(1, (long) (place.beatMillis * stretch));
     holdMillis = place.isShared() ? (int) beat : Math.max(1, (int) (nearHoldMillis * stretch));
     if (freeMillis > nowMillis) {
       // As many beats stay used, or each change would free a burst.

@@ -3,8 +3,8 @@ package org.tidewater.replica.write;
 import java.util.function.IntSupplier;
 
 /**
- * The one controller of a host's beats. They are short while its machine has room, and long when
- * it is full, since fewer and fuller entries cost less. Nothing here bears on safety. See
+ * The one controller of a host's beats. They are short while its machine has room, and long when it
+ * is full, since fewer and fuller entries cost less. Nothing here bears on safety. See
  * journal/tempo.md.
  *
  * <p>A small ledger never uses up its own beats, and each entry between beats costs its host a sync
@@ -71,7 +71,9 @@ public final class Tempo {
     return stretch;
   }
 
-  /** The hubs' beat. Every other on the host is a multiple, so that they share syncs and packets. */
+  /**
+   * The hubs' beat. Every other on the host is a multiple, so that they share syncs and packets.
+   */
   int unitMillis() {
     return (int) Math.round(HUB_BEAT_MILLIS * stretch);
   }

@@ -72,9 +72,7 @@ class PaceTest {
   @ParameterizedTest
   @EnumSource
   void everyPlaceHasABeatWhenItIsFarFromItsFollowers(Pace.Place place) {
-    assertThat(
-            entriesInThreeSeconds(
-                new Pace(place, 6, () -> 20, new Tempo(() -> 0)), 1, false))
+    assertThat(entriesInThreeSeconds(new Pace(place, 6, () -> 20, new Tempo(() -> 0)), 1, false))
         .isBetween(90, 3_000);
   }
 
