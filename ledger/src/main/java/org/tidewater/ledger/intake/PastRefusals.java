@@ -17,8 +17,6 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.OrderCodec;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.table.Damage;
-import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Sees that no copy of a request acts after that request was refused. A copy may be held up for any
@@ -65,7 +63,7 @@ public final class PastRefusals {
     if (latest.answer().equals(USED_BY_CONTROL)) {
       return USED_BY_CONTROL;
     }
-    return latest.content() == contentOf(request.order())
+    return latest.content() == OrderCodec.contentOf(request.order())
         ? latest.answer().again()
         : USED_BY_REFUSAL;
   }
@@ -185,7 +183,8 @@ public final class PastRefusals {
         subject,
         repeated != null
             ? new StoredRefusal(countAfter(latest), number, repeated.answer(), repeated.content())
-            : new StoredRefusal(countAfter(latest), number, refused, contentOf(request.order())));
+            : new StoredRefusal(
+                countAfter(latest), number, refused, OrderCodec.contentOf(request.order())));
   }
 
   /**
@@ -248,12 +247,5 @@ public final class PastRefusals {
 
   private static long countAfter(@Nullable StoredRefusal latest) {
     return latest == null ? 0 : latest.count() + 1;
-  }
-
-  static int contentOf(Order order) {
-    ByteWriter out = new ByteWriter();
-    Order plain = order instanceof Order.Settle settle ? settle.withUtcTimes() : order;
-    OrderCodec.write(plain.simplified(), out);
-    return Damage.checksum(out.toArray(), 0, out.size());
   }
 }
