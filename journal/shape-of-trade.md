@@ -1,6 +1,6 @@
 # The shape of `trade`
 
-**This is a design. None of it is built yet.** Every figure in it is from `6aef3980` or from a prototype on it.
+The records, the packages and the word of blockers are built (`adc6c81d`, `3d3cf521`). They changed no behaviour and gained no speed. [What is left](#what-is-left) is a design. The figures under the next two headings are from `6aef3980`, or from a prototype on it.
 
 ## The problem
 
@@ -17,15 +17,20 @@ The same row also blocks two features. It has one hash and one outcome, so a tra
 | Tune the general path | Tried twice, for no gain |
 | A fast path that hands down | 0.61 of the time, but every rule is written twice. No |
 | Three objects for each side | The cleanest, and three cache misses for one. No |
-| **Three records in one flat row, and side records behind one word** | Chosen |
+| Three records in one flat row, with a small handle for each | The first design. `TradeBudgetTest` counts with no escape analysis, so a handle would take about 96 bytes for 32. That is an estimate: it was not built |
+| **Three records in one flat row, behind one handle** | Chosen |
 
 ## The records
 
-One `Rows` table holds open instructions. Each record is a flyweight over its own words of that row, in its own package, and cannot see the others' fields. No class inherits a layout.
+One `Rows` table holds open instructions. One handle, `InstructionRow`, serves a whole row, and verifies its checksum once. The agreement and the attempt are interfaces of that handle, `AgreementRow` and `AttemptRow`, each in its own package. An interface's fields are private to it, so passing from one record to another costs nothing, and `agreement` and `attempt` cannot see the instruction.
+
+That has two prices. An interface's setters are public, so `ArchitectureTest`, and not the compiler, says who may move a leg or change a pairing. And whoever has the handle sees all three records.
+
+The instruction's own words are in `InstructionRow`, `LegsRow` and `DatedRow`. `WaitRow` has those that it lends to `funding` and `admission`. The allocator's `Claimant` is still a base class, which keeps its setters inside `liquidity` until claims become side records.
 
 | Record | Holds | Knows nothing of |
 |---|---|---|
-| **Instruction** | Client, reference and stored order; its number; each leg's accounts and units in force; its window; course (wanted, cancelling, finished); phase; **blockers**; **extras**; milestones | Hashes and locks |
+| **Instruction** | Client, reference and stored order; its number; each leg's accounts and units in force; its window; course (wanted, cancelling, finished); phase; **blockers**; milestones | Hashes and locks |
 | **Agreement** | The counterparty's number; its `Pairing`; the hash and the secrets; the agreed date | Accounts |
 | **Attempt** | The state of each leg (open, expecting, locked, booked); cut-offs; tag; decoy; rung; failures | Clients, holds, dates, matching and recovery |
 
@@ -39,7 +44,7 @@ An agreement's hash, secret and date are replaced together, by a guess, an offer
 
 The **window** is when the side opens and its deadline in force. It is not part of the agreement, because `Days` carries it over under the same hash. Nor are the units in force: a match may set the cash, and a new scale or a split the quantity. A match never changes the stored order.
 
-An instruction has at most one live attempt, which lies in its row. Parts need no more, since a part starts only when every record of the last has ended. They add a side record with the quantity delivered, and derive each part's hash and amounts from the agreement. So an attempt asks for its hash, terms and stake through one interface, which `instruction` implements.
+An instruction has at most one live attempt, which lies in its row. Parts need no more, since a part starts only when every record of the last has ended. They add a side record with the quantity delivered, and derive each part's hash and amounts from the agreement. So `Attempts`, the one class that runs every attempt, sees an instruction only as a `Party`. It reports each step to a `Sponsor`, which funds and paces it.
 
 ### Blockers
 
@@ -48,14 +53,18 @@ A blocker is one bit, with one owner. Only its owner sets or lifts it. **No atte
 | Blocker | Owner | Set while | Withdraws its EXPECT | Answers a READY or a bid |
 |---|---|---|---|---|
 | `HOURS` | `calendar` | It is `CHANGING_DAY` | Unless that lapses | No |
-| `UNMATCHED` | `matching` | `awaitsMatch` | Yes | No |
+| `UNMATCHED` | The agreement's `Pairing` | `awaitsMatch` | Yes | No |
 | `HOLD`, `APPROVAL`, `REJECTED` | `HoldState` | Its cause says so. `APPROVAL_AND_HOLD` is two bits | Yes | No |
 | `DATE` | `calendar` | Its window has not opened | Yes | Yes |
 | `INSTRUMENT` | `instrument` | It awaits a new scale | Yes | Yes |
 
 Each gives up its claim on funds, but `INSTRUMENT` only once its EXPECT has ended. A record date will be one more bit.
 
-`HoldState` stays whole, since clients see one revision and one holder for all its causes. A revoked card places an ordinary hold, and raises that revision. A bit of its own would change what clients see, so it comes after step 3.
+`HoldState` stays whole, since clients see one revision and one holder for all its causes. A revoked card places an ordinary hold, and raises that revision. A bit of its own would change what clients see, so it has none yet.
+
+A pairing and a hold write their bits as they change. The calendar's and the instrument's bits are still worked out at each advance. No snapshot stores the word. `Phases.begin` checks that it is zero.
+
+One trap: a calendar may change back while a side waits for its EXPECT to end. A review then lifts `HOURS`, though the side is still `CHANGING_DAY`, and a restore would set it again. So `Days.awaitNewHours` keeps the bit. That was found by reading, and no test shows it.
 
 **`Phase` stays too,** as the one place where a side is now. It cannot be worked out from bits: it names the queue to leave, and it may lag the clock.
 
@@ -71,7 +80,49 @@ Each gives up its claim on funds, but `INSTRUMENT` only once its EXPECT has ende
 
 With no bit set, `Phases.due` asks in today's order: funds, the pause, a stalled or full parent, the back-off, and then the queue.
 
-Later, owners push and are not polled. A change of calendar, card, scale or headroom is spread by one paced cursor over the rows. Until the cursor has passed a row, a bit may be missing there. So the ledger has one counter of such changes, and each row the value at which it was last reviewed. If they differ, the row is reviewed before it acts, and a look-up shows what that review would do. The clock also ends pauses, guesses and business days, and timers are paced. So a row is reviewed as well once the earliest of those times has come. These two comparisons replace the questions at the top of `Phases.advance`.
+## Packages
+
+[The architecture](../docs/internals/architecture.md#an-instructions-packages) lists them in their order. No part is given `Parties`, which only wires them. Three things differ from the first design.
+
+| First design | Built | Why |
+|---|---|---|
+| `Phases`, `Arrivals` and `Departures` in `instruction`, with an interface for each package that they call | They are in `lifecycle`, after the parts that they call. A part calls back through `Driver` | One interface does for about six, and an owner who changes a method changes no interface |
+| `Naming`, `Guesses` and `Revocations` join `matching` | They are `naming` | `matching` then knows nothing of rows |
+| `Parties` ties each interface once all parts are made | Every field is final. The few calls to a part that is made later go through `Parties`' own fields | No setter can be forgotten |
+
+## What it cost
+
+The build before the split (`1565fb87`) against the same with the split and the blockers:
+
+| Check | Result |
+|---|---|
+| `race`, institutions, one run each: by name, by ticket, with no id | 87.0 to 87.7 µs, 43.5 to 44.1, and 140.2 to 140.7. That is within the race's noise |
+| Its digests of outcomes, balances and messages | Equal for all three |
+| The simulator's digest, seeds 41 to 52 | Equal. So were seeds 1 to 20 across the split alone, and 21 to 36 across the blockers alone |
+| A checksum of the 734,404 snapshot sections that those 12 seeds wrote | Equal |
+| Bytes that institutions allocate for a plain trade by name, across the split | 25,685 to 25,445, since no `Party` or `Phases` is made for each call |
+| Main lines of `ledger` | About 1,200 more. Imports are over 300 of them, and most of the rest is constructors and wiring |
+
+The wiring shows what the locator hid: `Naming`, `Arrivals`, `Departures`, `Phases` and `Reception` each need 13 or 14 others.
+
+## Traps
+
+- **Order is behaviour.** The running digest folds every message in order. Keep the order of calls in `Phases`, `Sponsorship`, `Departures` and `Parties.runTimers`. A loop over a list of owners would change it, and would not inline.
+- **Questions have effects.** `imposed` records fails through `Days.review`. `canLock` joins a line, `barrier` and `queue` enqueue, and `Rescaling.reviewBlocker` writes. Ask each as often as today.
+- **`Changes.setHold` advances the side, and `InstructionRow.setHold` does not.**
+- **There are two orders of causes.** Phases go by lock, change of day, ending, match, hold and date. A client sees a hold before a date, and a date before a missing match.
+- **`ASKING` is not `EXPECTING`.** A held or paused side may have an EXPECT out.
+- **Funds never withdraw an EXPECT, and neither funds nor a hold ends a guess.** A short side that is asked to lock joins the line in that same call. Each of these hides the split, or guards the pause.
+- **A broken match restores the times, but not the cash** (`dropAgreedTerms`). Keep that.
+- **Words are shared.** A ticket's heard date lies in `JOINT_DATE`. Each record's layout starts from the `rest()` of the one before, and two that start from the same one would overlap.
+- **Snapshots store by place:** `Phase`, `Pairing`, a hold's cause, and the five sweeps in the order in which they are made. Keep the sections' tags and order too.
+- **`heapBytes` decides `MEMORY_FULL`.** Keep its figures, whatever the new row takes.
+- **Slots differ between replicas.** Order nothing by them. Listings and snapshots read frozen rows on other threads, so a handle takes its `Rows`, and is never shared.
+- **Names are taken.** `Attempt` is in `protocol`, and `Instruction` in `command`.
+
+## What is left
+
+Owners are to push, and not be polled. A change of calendar, card, scale or headroom is spread by one paced cursor over the rows. Until the cursor has passed a row, a bit may be missing there. So the ledger has one counter of such changes, and each row the value at which it was last reviewed. If they differ, the row is reviewed before it acts, and a look-up shows what that review would do. The clock also ends pauses, guesses and business days, and timers are paced. So a row is reviewed as well once the earliest of those times has come. These two comparisons replace the questions at the top of `Phases.advance`.
 
 ### Extras
 
@@ -89,50 +140,6 @@ One word says which side records a row has: hold, earlier versions, days and fai
 Today a party is a `Holder` under the institution's own `Relay`, so each leg has a second record there. That record is what lets a fund and its parent use one hash, and what decides an internal trade. The prototype sent straight to the link, and skipped it.
 
 The rules of a hop (6, 7, 12 and 16) must not be written twice. So `relay` gets one flat table of legs by hash, which is also the hubs' flat relay, and a leg's row points at its holder's slot. A message then costs one search by hash. Instructions keep their own index by hash, since rule 10, a ticket's second use and recovery look for sides that have no leg open. If `Race` shows that this misses the gate, move the leg's words into the instruction's row behind the same flyweight, and keep one copy of the code.
-
-## Packages
-
-A package imports only those above it, and calls down through an interface that it owns. `ArchitectureTest` holds this order, and allows no cycle of more than five classes in the new packages. Only `trade` and the root package may import `recovery`.
-
-| Package | Job | From `trade` |
-|---|---|---|
-| Every package that imports nothing of `trade` today, but `matching` | Among them `relay`, `match`, `pair`, `liquidity`, `oversight`, `rebuild` and `suspense`. They keep their names | |
-| `agreement` | The agreement's row, and proofs | `NamedRow`, `Proofs` |
-| `attempt` | Rules 4, 8, 9 and 14 to 17 | `Party` down to `backOff`; `Backoff`, `Parents` |
-| `instruction` | The row, blockers, phases, timers, the ending | The rest of `Party`; `OrderRow`, `DatedRow`, `PartyRow`, `PartyDetails`, `PartyTable`, `PartyTimers`, `Wakeups`, `Phase`, `Phases`, `Arrivals`, `Departures`, `HoldState`, `EarlierVersions`, `Dues`, `Footprint` |
-| `funding` | Who keeps funds | `Readiness`, `PartyClaimants` |
-| `admission` | Who starts when, and the 429 | `StartGate`, `Pacer`, `Places`, `Window`, `StartLine`, `Spell`, `Ranks`, `RecentTime`, `Crowd`, `CrowdedOut`, `StrandedParties`, `OldAskers` |
-| `calendar`, `instrument` | Dates and fails; scales | `Days`, `HeardDates`; `Rescaling` |
-| `matching` | Terms in, an agreement out | `Naming`, `Guesses`, `Revocations` join what is there |
-| `listing` | Look-ups and listings | `PartyViews`, `OpenWorkLister`, `LockLister`, `PagePicker`, `Shortlist` |
-| `intake` | Who may ask, repeats, vetting, controls | `Reception`, `Dispatch`, `Intake`, `Vetting`, `TicketNames`, `References`, `PastRefusals`, `Amendments`, `Controls`, `AccessChanges` |
-| `recovery` | Work from before a loss | `LostWork`, `Claims`, `Traces`, `OldRequest`, `Precautions` |
-| `trade` | Wiring, and the order of timers and sections | `Parties`, `PartyCodec`, `PartyLookahead`; the constructor of `Reception` |
-
-## The order of work
-
-One person does steps 1 to 3, while nobody else edits these packages. They change no behaviour and no format, so they need no migration. The outcomes' digest and the running digests of `ApplyCost` must be equal, and so must the simulator's results for 20 seeds and the bytes of a snapshot.
-
-1. Inside `trade`, split the row into the three flyweights, and `Party` into `Attempts` and `Instructions`. `Claimant` becomes a fourth flyweight, over the allocator's words.
-2. Replace `Parties` by constructor arguments, and move the classes, from the top of the table down. Each call downward goes through an interface with one implementation, which `Parties` ties once all are made. `instruction` owns one for each package that it calls. `calendar` and `instrument` need one to `matching`, and `intake` one to `recovery`. No move can come before step 1: `PartyRow` and `Party` tie every package to every other, and `packagesHaveNoCycles` would fail.
-3. Add the word of blockers. Each bit is written where its fact changes or is tested today, and worked out again at a restore. The others can start after step 2.
-
-Extras, the counter of changes and the one cursor are no part of these steps.
-
-### Traps
-
-- **Order is behaviour.** The running digest folds every message in order. Keep the order of calls in `Phases`, `Party.tell`, `Departures` and `Parties.runTimers`. A loop over a list of owners would change it, and would not inline.
-- **Questions have effects.** `imposed` records fails through `Days.review`. `canLock` joins a line, `barrier` and `queue` enqueue, and `isAwaitedBy` writes. Ask each as often as today.
-- **`Party.setHold` advances the side, and `PartyRow.setHold` does not.** A new side first moves through the former.
-- **There are two orders of causes.** Phases go by lock, change of day, ending, match, hold and date. A client sees a hold before a date, and a date before a missing match.
-- **`ASKING` is not `EXPECTING`.** A held or paused side may have an EXPECT out.
-- **Funds never withdraw an EXPECT, and neither funds nor a hold ends a guess.** A short side that is asked to lock joins the line in that same call. Each of these hides the split, or guards the pause.
-- **A broken match restores the times, but not the cash** (`dropAgreedTerms`). Keep that.
-- **Words are shared.** A buyer's tag lies in the secret's first word, and a ticket's heard date in `JOINT_DATE`. Give each its own. All flyweights need one `RowLayout` chain, or their fields overlap.
-- **Snapshots store by place:** `Phase`, `Pairing`, a hold's cause, and the five sweeps in the order in which they are made. Keep the sections' tags and order too.
-- **`heapBytes` decides `MEMORY_FULL`.** Keep its figures, whatever the new row takes.
-- **Slots differ between replicas.** Order nothing by them. Listings and snapshots read frozen rows on other threads, so a flyweight takes its `Rows`, and is never shared.
-- **Names are taken.** `Attempt` is in `protocol`, and `Instruction` in `command`. `migration` imports `Parties`, which therefore cannot move to the root package.
 
 ### Side by side
 
