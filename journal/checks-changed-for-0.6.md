@@ -21,7 +21,7 @@ These verdicts are a model's reading of the diff from `6aef3980` to `efbfb646`. 
 | `RunbooksTest`, two restores | Waiting trades had 60 s, and have the test's whole 300 s. The old limit also timed a dozen JVMs' starts, which nothing promises. But a ledger that takes minutes to go on after its restore now passes | Keep 300 s, and demand that waiting trades settle within 15 s of the ledger's reopening |
 | `Trust.explains` and `NightShift.EXPECTED` | `unproved_start` is excused in every seed. Seeds had just caught a false one, and the commit that mended it added the excuse | Excuse it only at a ledger whose replicas have all restarted |
 | `MatchJudge.judgeCancelled` | In any seed, a side may end cancelled unasked if the other has expired. Nothing moves. It excuses [an open bug](bugs/early-expiry-cancels-other-side.md) | Done: the bug is mended, and the excuse is gone |
-| `LostBooks`: a root on old disks | Such a root may answer old requests before its rebuild, if its disks lack no answer. Its own instructions may then settle though they had never locked. This was added after seed 9700037 failed, for [an open bug](bugs/old-root-serves-beside-child-ahead.md) that gives a wrong answer. A false outcome still fails a seed | Mend the bug, and remove the excuse. Until then, passing seeds say nothing of this case |
+| `LostBooks`: a root on old disks | Such a root may answer old requests before its rebuild, if its disks lack no answer. Its own instructions may then settle though they had never locked. This was added after seed 9700037 failed, for [an open bug](bugs/old-root-serves-beside-child-ahead.md) that gives a wrong answer. A false outcome still fails a seed | Done as far as it can be. The excuse is left only for a root that [no child could show a seal](root-seal.md#what-is-left) |
 | `LostBooks`: bookmarks | Half its seeds had none, so old disks served until a link gave them away. Now all have them. An excuse went too, but that way into a rebuild is drawn far less | Draw it again, and excuse only the answers given before the loss was noticed |
 | `LostBooks`: a second loss | A ledger that was once restored always comes back from a backup the second time, never from old disks or a late keeper | Draw those too |
 | `LostBooks`: both roots | After they were lost together, neither goes back to the same backup. The draw is new, and it avoids [an open bug](bugs/second-loss-suspends-the-receiver.md) | Done: the bug is mended, and the exception is gone |

@@ -22,7 +22,7 @@ The first idea was to show the root its own seal. But a seal goes one hop, so th
 
 No design has all four. From the root's restart until the custodian is rebuilt, it hears exactly what it would if it had lost nothing and that custodian were only down. So it must either serve in both cases or wait in both.
 
-## The attempt
+## The first attempt
 
 `experiments/root-seal/root-seal.patch` builds the fourth design. The root counts its own transfers in each history, and sends a keyed hash of that count down ahead of SETTLED. Each ledger keeps only the last, and sends it up when its parent has been rebuilt. The root stops if a true count is above its own, so it needs no search.
 
@@ -36,12 +36,35 @@ With it, the expected failure passes. In that one simulated run:
 
 We went no further. A second rebuild of the custodian, beside the root's, may bring the transfer back. That was not tried, and nor was the cause of `neighbour_misbehaved` traced.
 
-## Why it is not shipped
+## Why that was not shipped
 
 - It shortens the wrong answer, and does not end it. The root serves old books until the custodian is rebuilt, and at that moment the custodian already raises `child_differs` and suspends the institution.
 - It stops the root, and so every trade in the network, and we have not shown that the transfer then comes back.
 - It covers only what the root itself pays. A transfer between two institutions under two lost custodians has the same hole, and sealing those would add a message to every transfer.
 - It needs a new level of the links, which the patch does not open. Any level above 2 now makes tickets bear their route's level, and every link announce itself. It would also tell each custodian which transfers are the root's own.
 
-The fault stays listed. It is the second case of [what no rule can notice](bookmarks.md#what-no-rule-can-notice), with a witness that cannot be heard in time.
-A root that starts from disks of such an outage, with its keeper's run cut, now raises `unproved_start`.
+## What was built
+
+It is the model's fourth design again, with no new message. The seal is the one that SETTLED has always borne, and it names a position on the link.
+
+| Witness | How the root gets the seal | How it knows that its books lack it |
+|---|---|---|
+| A child that is ahead | It asks for testimony with the id 0, which cuts nothing | The position is past what the child has acknowledged, and the outbox has no such settlement there |
+| An institution under a lost custodian or bank | That hub had passed the seal down. It shows it before its rebuild ends, and asks the root again | The position is one that the cut skipped. The institution does not know it, so the root tries 4,096 |
+
+The hub waits for the root's second answer, so a root that stops finds it still rebuilding. That is the old case of two neighbours that are lost together, and the transfer comes back on the operator's word.
+
+| Choice | Why |
+|---|---|
+| No count of the root's own, as in the first attempt | It needed a message beside each transfer, and covered no trade |
+| The root does not search its journal | A liar could make it read for ever |
+| Not the last position that each holding records | A new scale moves a holding, so sound books could have been stopped |
+| A trade's cash bears the seal too | A cash root could otherwise refund a trade whose seller has been paid. It costs 16 bytes a trade. The shares need none, since the cash root is their witness |
+| A false seal has its child ignored for an hour | A forgery passes once in 2^32 tries, and a page is 2^14 of them. We first demanded a known holder's code too, but a root's own codes fill a quarter of that space |
+
+## What is left
+
+A root on old disks serves until one witness can speak: a child that is down for over a second, or one that runs 0.5.0, or an institution whose hub has yet to be rebuilt.
+In that time it hears exactly what sound books would beside a child that is only down, so by the model it must serve in both cases or wait in both. A hub that goes on without that institution shows no seal either, and suspends it as before.
+
+A child that is ahead only by messages that settle nothing has no proof. The root serves, with `child_ahead`, and nothing that it says is false.

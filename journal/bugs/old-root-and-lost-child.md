@@ -15,16 +15,12 @@ So the institution's books keep shares that no ledger above holds for it. It can
 A ledger learns that its disks are old from its keeper, its parents or its children. Here there was no keeper, [the cash root had no bookmark of that work](../bookmarks.md#what-no-rule-can-notice), and the one child that had seen it had forgotten.
 The institution still knows, but its custodian cannot tell a child that lies from a parent that has gone back.
 
-## Why it is open
+## Fix
 
-No design avoids the wrong answer without letting one neighbour's outage stop a root. [The attempt](../root-seal.md) has the model and the argument.
+The custodian passes the root's seal down, and the institution shows it in its testimony. The custodian shows it to the root before its own rebuild ends. The root stops, and the two are rebuilt together, so nobody is suspended and the transfer comes back.
 
-| Option | Why not |
-|---|---|
-| The custodian tells the root what its child claims, and the root stops | Any institution could then stop a root |
-| The custodian passes up the root's own seal on that settlement, which no child can forge | It was built, and the test passes with it. But the root still serves its old books until the custodian is rebuilt |
-| No outcome leaves a ledger before its bookmark is placed | It would not help here: a ledger goes on after 500 ms without its parent, or one outage would stop everything below it |
+The root still serves its old books until then. [No design avoids that](../root-seal.md#what-is-left) without letting one neighbour's outage stop a root.
 
 ## Test
 
-`RestoredTogetherTest.aRootOnOldDisksIsFoundOutThoughItsOnlyWitnessIsLostToo` is expected to fail.
+`RestoredTogetherTest.aRootOnOldDisksIsFoundOutThoughItsOnlyWitnessIsLostToo`, and `LossProofsTest` for a trade.

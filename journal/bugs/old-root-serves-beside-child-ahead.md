@@ -16,17 +16,18 @@ The disks must be newer than the last bookmark, which is about 50 ms old while t
 
 We first feared that such a root could judge a refused request again. It cannot while bookmarks are taken, since a refusal waits for one too.
 
-## Why it is open
+## Fix
 
-| Option | Why not |
+The root asks that child for its postings, and stops if one bears [its own seal](../root-seal.md) and its books lack it. After an outage it lets no time pass until each child has answered, or for a second.
+
+A child that is down for longer is heard too late. [No design avoids that](../root-seal.md#what-is-left).
+
+| Other option | Why not |
 |---|---|
 | The root stops on `child_ahead`, or keeps every lock that the child might have claimed | Any child could then stop a root, or hold others' funds |
 | No outcome leaves before the other root has its bookmark | One neighbour's outage would stop every trade |
-| The child shows the root's own seal on the settlement | It looks right, since this child is at hand at once. It needs [a new level of the links](../root-seal.md), and the root would still serve until it had heard |
-
-On `child_ahead` at a root, the operator should find out at once whether its machines went back, and rebuild it if so.
 
 ## Test
 
-`RestoredTogetherTest.aRootOnOldDisksDoesNotEndUnsettledWhatItsChildHasBooked` is expected to fail.
-The simulator lets such a root answer before its rebuild, but only if its disks lack no answer to a desk. An outcome that proves false still fails the seed.
+`RestoredTogetherTest.aRootOnOldDisksDoesNotEndUnsettledWhatItsChildHasBooked`, also with a root that was down until its lock had run out.
+The simulator lets such a root answer before its rebuild only if it lacked no settlement, or a neighbour was lost or cut off.

@@ -1,5 +1,7 @@
 package org.tidewater.replica;
 
+import org.tidewater.ledger.command.Testimony;
+import org.tidewater.replica.rebuild.Challenges;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -59,6 +61,7 @@ final class Leadership {
   private final Referee referee;
   private final ChildBookmarks childBookmarks;
   private final Hearing hearing;
+  private final Challenges challenges;
   private final LongSupplier wallMillis;
   private final WitnessStand stand;
   private final Barriers barriers;
@@ -101,7 +104,10 @@ final class Leadership {
     this.entries = new LeadersEntries(member, loop);
     this.gate = member.gate();
     this.links = new LinkEnds(ledger, uplink.carriers(), gate.isCleared());
-    this.guard = new RollbackGuard(ledger, raft, loop.config().firstStart(), loop.nowMillis());
+    this.challenges = new Challenges(ledger, links, entries::log);
+    this.guard =
+        new RollbackGuard(
+            ledger, raft, loop.config().firstStart(), challenges::hasFailed, loop.nowMillis());
     this.cover =
         new Coverage(
             member, links, uplink, entries::log, guard.mayBeOld(), tags, loop.ports().observer());
@@ -300,6 +306,12 @@ final class Leadership {
       case LinkFrame.Swap swap -> referee.receive(end, replica, swap);
       case LinkFrame.Swapped answer -> cover.receive(end, answer, nowMillis);
       case LinkFrame.Testify question -> stand.receive(neighbour, replica, question, nowMillis);
+      case LinkFrame.Testified(long id, _, _, Testimony page)
+          when id == Testimony.Request.CHALLENGE && page != null -> {
+        if (!handover.isUnderWay()) {
+          challenges.receive(neighbour, page, nowMillis);
+        }
+      }
       case LinkFrame.Testified answer -> hearing.receive(neighbour, answer, nowMillis);
       case LinkFrame.Enquiry _, LinkFrame.Positions _, LinkFrame.Place _, LinkFrame.Placed _ -> {}
     }
@@ -389,7 +401,7 @@ final class Leadership {
       due = Math.min(due, neighbourClocks.step(serving, cover.keeperTripMillis(), nowMillis));
     }
     if (!handover.isUnderWay()) {
-      due = Math.min(due, hearing.step(nowMillis));
+      due = Math.min(due, Math.min(hearing.step(nowMillis), challenges.step(nowMillis)));
       if (cover.start().isOnRecord()
           || cover.start().isStarted()
           || !ledger.recovery().isServing()) {

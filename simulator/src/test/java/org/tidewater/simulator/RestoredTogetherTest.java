@@ -5,6 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
 import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
 
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.view.Balances;
+import org.tidewater.ledger.view.BalanceQuery;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.command.Clearing;
+import org.tidewater.protocol.value.HashLock;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -228,7 +234,6 @@ class RestoredTogetherTest {
   }
 
   @Test
-  @ExpectedToFail(value = "old-root-and-lost-child", withExceptions = AssertionFailedError.class)
   void aRootOnOldDisksIsFoundOutThoughItsOnlyWitnessIsLostToo() throws IOException {
     start(Layout.of(TopologyBuilder.ofInstitutions("alice")).bookmarked(), 1);
     LedgerName root = sim.ledger(TopologyBuilder.DEPOSITORY);
@@ -254,15 +259,24 @@ class RestoredTogetherTest {
     await(Stage.BEHIND, custodian.value());
     sim.leader(custodian.value()).call(custodian, Replica::rebuild);
     sim.runFor(LONG_ENOUGH_MILLIS);
-    assertThat(recovery(root.value()).mayBeRebuilt()).isEqualTo(true);
+    assertThat(recovery(root.value()).stage()).isEqualTo(Stage.BEHIND);
+
+    sim.leader(root.value()).call(root, Replica::rebuild);
+    await(Stage.SERVING, root.value());
+    sim.runFor(LONG_ENOUGH_MILLIS);
+    HashLock held = sim.cluster().books(root).rebuild().held().getFirst().hash();
+    operate(root.value(), new Clearing.Decide(held, true));
+    await(Stage.SERVING, custodian.value());
+    assertThat(sim.cluster().books(custodian).health(0).alarms()).containsOnlyKeys(Alarm.REBUILT);
+    var omnibus = new BalanceQuery(AccountPath.omnibusOf(custodian), null, SHARES, 0, null, 1);
+    var page = (Balances.Page) sim.cluster().books(root).balances(omnibus);
+    assertThat(page.totals().getFirst().balance().units()).isEqualTo(110);
   }
 
   /** The other root's bookmark gives the disks away, unless it is older than they are. */
-  @Test
-  @ExpectedToFail(
-      value = "old-root-serves-beside-child-ahead",
-      withExceptions = AssertionFailedError.class)
-  void aRootOnOldDisksDoesNotEndUnsettledWhatItsChildHasBooked() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 120_000})
+  void aRootOnOldDisksDoesNotEndUnsettledWhatItsChildHasBooked(int downMillis) {
     sim = Simulation.start(Layout.of(TopologyBuilder.ofInstitutions("alice")).bookmarked(), 1);
     LedgerName root = sim.ledger(TopologyBuilder.DEPOSITORY);
     sim.fund(root.value(), SHARES, 10);
@@ -277,11 +291,16 @@ class RestoredTogetherTest {
     sim.oracle().transcript().stop();
     Fault blow = sim.faults().ofKeepers().rollBack(root, one -> requireNonNull(moments.get(one)));
     sim.oracle().forgetWhatNeverLeft(root);
+    sim.runFor(downMillis);
     List.of(blow, cut).forEach(Fault::heal);
     sim.runUntil("it is found out", () -> sim.cluster().isWhole() && isFoundOut(root));
     sim.runFor(2 * LONG_ENOUGH_MILLIS);
 
-    assertThat(statusOf(delivery.deliverer()) == Status.EXPIRED).isEqualTo(false);
+    assertThat(statusOf(delivery.deliverer())).isEqualTo(Status.LOCKED);
+
+    sim.leader(root.value()).call(root, Replica::rebuild);
+    await(Stage.SERVING, root.value());
+    assertThat(statusOf(delivery.deliverer())).isEqualTo(Status.SETTLED);
   }
 
   private boolean isFoundOut(LedgerName root) {

@@ -23,6 +23,9 @@ public sealed interface Rebuilding extends Command.Recovering {
   /** A page of a neighbour's answer to the request that had this id. */
   record Heard(LedgerName from, long id, Testimony page) implements Rebuilding {}
 
+  /** That child has shown a root's own seal on a settlement that these books lack. */
+  record Disproved(LedgerName child, Testimony.Posted proof) implements Rebuilding {}
+
   /** A custodian or a bank waits no longer for its children. */
   record GoOn() implements Rebuilding {}
 
@@ -44,6 +47,10 @@ public sealed interface Rebuilding extends Command.Recovering {
         from.write(out.writeByte(3));
         page.write(out.writeLong(id));
       }
+      case Disproved(LedgerName child, Testimony.Posted proof) -> {
+        child.write(out.writeByte(7));
+        Testimony.writeItem(proof, out);
+      }
       case GoOn() -> out.writeByte(4);
       case BookMore(int steps) -> out.writeByte(6).writeInt(steps);
       case Recalled(List<Attempt> attempts, boolean areBooked) ->
@@ -59,7 +66,15 @@ public sealed interface Rebuilding extends Command.Recovering {
       case 4 -> new GoOn();
       case 5 -> new Recalled(in.readList(Attempt::read), in.readBoolean());
       case 6 -> new BookMore(in.readInt());
+      case 7 -> new Disproved(LedgerName.read(in), readPosted(in));
       default -> throw new MalformedException("no such step of a rebuild");
     };
+  }
+
+  private static Testimony.Posted readPosted(ByteReader in) {
+    if (Testimony.readItem(in) instanceof Testimony.Posted posted) {
+      return posted;
+    }
+    throw new MalformedException("only a posting proves a loss");
   }
 }

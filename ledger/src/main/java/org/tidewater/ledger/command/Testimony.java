@@ -52,6 +52,13 @@ public record Testimony(List<Item> items, @Nullable End end) {
       LongStream.of(since, sent, acknowledged, received).forEach(Testimony::checkPosition);
     }
 
+    /** The id of a root's question to a child that says it is ahead. It cuts nothing. */
+    public static final long CHALLENGE = 0;
+
+    public static Request challenge(long since, long booksMillis) {
+      return new Request(CHALLENGE, since, booksMillis, 0, 0, 0, false);
+    }
+
     /** For a link that must be cut once more, past this position. */
     public Request again(long sentNow) {
       return new Request(id + 1, since, booksMillis, sentNow, acknowledged, received, rootIsLost);

@@ -1,5 +1,9 @@
 package org.tidewater.ledger.link;
 
+import org.tidewater.protocol.value.Hasher;
+import org.tidewater.protocol.value.Attempt;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.tidewater.ledger.config.Limits;
@@ -39,7 +43,10 @@ public final class Link {
   private static final long SPARE_POSITIONS = 1_000_000;
 
   /**
-   * What rebuilds have done to it. The last two are the positions before and after the last cut.
+   * What rebuilds have done to it.
+   *
+   * @param receivedBefore with {@code receivedAfter}, the positions before and after the last cut
+   * @param firstUnused while it is cut, the position after the last outcome before that; or 0
    */
   record Cuts(
       State state,
@@ -47,8 +54,9 @@ public final class Link {
       long restarts,
       long sharedThrough,
       long receivedBefore,
-      long receivedAfter) {
-    static final Cuts NONE = new Cuts(State.OPEN, 0, 0, Long.MAX_VALUE, 0, 0);
+      long receivedAfter,
+      long firstUnused) {
+    static final Cuts NONE = new Cuts(State.OPEN, 0, 0, Long.MAX_VALUE, 0, 0, 0);
   }
 
   private final LedgerName neighbour;
@@ -201,7 +209,8 @@ public final class Link {
             restarts(),
             sharedThrough(),
             cuts.receivedBefore(),
-            cuts.receivedAfter());
+            cuts.receivedAfter(),
+            next == State.CUT ? firstUnused() : 0);
   }
 
   /** The id of the neighbour's latest rebuild, or 0. */
@@ -212,7 +221,7 @@ public final class Link {
   public void noteCutBy(long id) {
     cuts =
         new Cuts(
-            state(), id, restarts(), sharedThrough(), cuts.receivedBefore(), cuts.receivedAfter());
+            state(), id, restarts(), sharedThrough(), cuts.receivedBefore(), cuts.receivedAfter(), firstUnused());
   }
 
   /** The furthest that either end's books have gone back, or the largest long if neither has. */
@@ -224,7 +233,7 @@ public final class Link {
   public void partedAfter(long position) {
     long shared = Math.min(position, sharedThrough());
     cuts =
-        new Cuts(state(), cutBy(), restarts(), shared, cuts.receivedBefore(), cuts.receivedAfter());
+        new Cuts(state(), cutBy(), restarts(), shared, cuts.receivedBefore(), cuts.receivedAfter(), firstUnused());
   }
 
   /** How often its positions have jumped. */
@@ -248,9 +257,42 @@ public final class Link {
    */
   public void cut(long id, long itsPosition) {
     long before = settledThrough();
+    long unused = state() == State.OPEN ? lastOutcome() + 1 : firstUnused();
     long base = pastAll(id, Math.max(itsPosition, Math.max(sent(), received()))) + SPARE_POSITIONS;
     restart(base, base);
-    cuts = new Cuts(State.CUT, id, restarts(), sharedThrough(), before, base);
+    cuts = new Cuts(State.CUT, id, restarts(), sharedThrough(), before, base, unused);
+  }
+
+  private long lastOutcome() {
+    Message[] unacknowledged = after(acknowledged(), backlog()).decode(new Hasher());
+    int count = unacknowledged.length;
+    while (count > 0 && settledBy(unacknowledged[count - 1]) == null) {
+      count--;
+    }
+    return acknowledged + count;
+  }
+
+  private static @Nullable Attempt settledBy(Message message) {
+    return switch (message) {
+      case Message.Settled settled -> settled.attempt();
+      case Message.Restated restated -> restated.attempt();
+      default -> null;
+    };
+  }
+
+  /** While it is cut, the first of the positions that the cut has skipped; or else 0. */
+  public long firstUnused() {
+    return cuts.firstUnused();
+  }
+
+  /** Whether these books are sure that they sent no settlement of that attempt at that position. */
+  public boolean neverSent(long position, Attempt attempt) {
+    if (position <= acknowledged()) {
+      return firstUnused() != 0
+          && position >= firstUnused()
+          && position - firstUnused() < SPARE_POSITIONS;
+    }
+    return position > sent() || !attempt.equals(settledBy(after(position - 1, 1).getFirst()));
   }
 
   /** Drops the outbox, and goes on after these positions. */
@@ -260,7 +302,7 @@ public final class Link {
     acknowledged = lastSent;
     received = lastReceived;
     checksum = acknowledged + received;
-    cuts = new Cuts(state(), cutBy(), restarts() + 1, sharedThrough(), 0, 0);
+    cuts = new Cuts(state(), cutBy(), restarts() + 1, sharedThrough(), 0, 0, 0);
   }
 
   /**

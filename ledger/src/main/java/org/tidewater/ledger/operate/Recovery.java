@@ -1,5 +1,6 @@
 package org.tidewater.ledger.operate;
 
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -131,6 +132,11 @@ public final class Recovery {
    */
   public Command.@Nullable Compared comparison(LedgerName neighbour) {
     return compared.get(neighbour);
+  }
+
+  /** The children whose claims are in dispute, in a ledger that is serving. */
+  public Set<LedgerName> childrenAhead() {
+    return isServing() ? Collections.unmodifiableSet(compared.keySet()) : Set.of();
   }
 
   /** Whether a restored ledger still needs this neighbour's answer. */
@@ -448,7 +454,7 @@ public final class Recovery {
     context.noteLoss(/* isRebuilt= */ true);
   }
 
-  /** A parent that is being rebuilt has more than these books, or can no longer confirm them. */
+  /** A neighbour is known to have more than these books, or a parent can no longer confirm them. */
   public void fallBehind() {
     stage = Stage.BEHIND;
   }

@@ -105,6 +105,10 @@ final class Deposer {
         new Testimony.End(sent, link.received(), link.settledThrough(), sure, false, lacksSome));
   }
 
+  Deposition postingsOnly(Postings postings) {
+    return depose(postings, new ArrayList<>(), new Testimony.End(0, 0, 0, false, false, false));
+  }
+
   private List<OpenRecord> recordsOnLink(Relay relay) {
     return link.equals(relay.parent())
         ? relay.records().freeze().oldestFirst(record -> record.scope().stepsUp() != 0)
@@ -233,7 +237,7 @@ final class Deposer {
             0,
             ((Testimony.Posted) one.item()).settlement(),
             via,
-            Seal.NONE,
+            config.role().isHub() ? ((Testimony.Posted) one.item()).seal() : Seal.NONE,
             Scopes.forParent(config, one.scope()));
   }
 
@@ -316,7 +320,7 @@ final class Deposer {
       int other = cause.parentPosition() == 0 ? HolderCode.UNKNOWN : HolderCode.ABOVE;
       Seal seal =
           isHub
-              ? Seal.NONE
+              ? receipt.seal().passedDown(kind, leg.tree())
               : context
                   .seals()
                   .seal(new Seals.Subject(holder, position, attempt, kind, direction, leg), other);

@@ -85,6 +85,7 @@ public final class Rebuild {
   private final Doubts doubts;
   private final Agreement agreement;
   private final LastHeard lastHeard;
+  private final LossProofs proofs;
   private final Renumbering renumbering = new Renumbering();
 
   // The span in which changes that no neighbour saw are lost.
@@ -110,6 +111,7 @@ public final class Rebuild {
     this.looseEnds =
         new LooseEnds(context, links, book, suspense, workings, witnesses, evidence, renumbering);
     this.agreement = looseEnds.agreement;
+    this.proofs = new LossProofs(context, links, witnesses, evidence);
     this.lastHeard = new LastHeard(context, links);
     this.doubts = new Doubts(context, witnesses, evidence, looseEnds.searches, suspense, agreement);
   }
@@ -134,6 +136,11 @@ public final class Rebuild {
       case Rebuilding.Cut(LedgerName asker, Testimony.Request request) -> {
         if (needsCut(asker, request)) {
           cut(links.get(asker), request);
+        }
+      }
+      case Rebuilding.Disproved(LedgerName child, Testimony.Posted proof) -> {
+        if (recovery.isServing() && proofs.proves(child, proof)) {
+          recovery.fallBehind();
         }
       }
       case Rebuilding.Heard heard -> hear(heard);
@@ -231,6 +238,10 @@ public final class Rebuild {
         : witnesses.all().stream().anyMatch(one -> !one.isChild && one.link.cutBy() != 0);
   }
 
+  public LossProofs proofs() {
+    return proofs;
+  }
+
   public Recollection recollection() {
     return evidence.recollection;
   }
@@ -260,7 +271,8 @@ public final class Rebuild {
         || isBooking()
         || !hasHeardChildren()
         || recollection().isAwaited()
-        || witnesses.all().stream().anyMatch(one -> !one.isChild && one.isAbsent())) {
+        || witnesses.all().stream().anyMatch(one -> !one.isChild && one.isAbsent())
+        || proofs.asksParentAgain()) {
       return;
     }
     links.all().forEach(link -> link.become(Link.State.SHUT));
@@ -309,6 +321,7 @@ public final class Rebuild {
   public boolean needsCut(LedgerName asker, Testimony.Request request) {
     Link link = links.find(asker);
     if (link == null
+        || request.id() == Testimony.Request.CHALLENGE
         || isBooking()
         || request.id()
             < link.cutBy() + (link.state() == Link.State.SHUT && !isRebuilding() ? 0 : 1)
@@ -390,6 +403,11 @@ public final class Rebuild {
   public @Nullable Deposition answer(
       LedgerName asker, Testimony.Request request, Supplier<Postings> postings) {
     Link link = links.get(asker);
+    if (request.id() == Testimony.Request.CHALLENGE) {
+      return context.config().trusts(asker) && !context.config().role().isRoot() && !isBooking()
+          ? new Deposer(context, link, request, suspense, renumbering).postingsOnly(postings.get())
+          : null;
+    }
     if (link.cutBy() != request.id() || isBooking() || recollection().isAwaited()) {
       return null;
     }
@@ -547,6 +565,7 @@ public final class Rebuild {
         recollection().section(),
         looseEnds.booking.section(),
         lastHeard.section(),
+        proofs.section(),
         agreement.section());
   }
 

@@ -60,7 +60,10 @@ final class Bookkeeper {
           record.direction(),
           proof.secret(),
           child.omnibus.balance(leg.asset()),
-          seal(record, child, cause.childPosition(), other).bits());
+          (context.config().role().isHub()
+                  ? above.passedDown(record.kind(), leg.tree())
+                  : seal(record, child, cause.childPosition(), other))
+              .bits());
     }
   }
 

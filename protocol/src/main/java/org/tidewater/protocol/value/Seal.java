@@ -18,6 +18,14 @@ public record Seal(long bits) {
     out.writeLong(bits);
   }
 
+  /**
+   * What a custodian or a bank sends its child in place of a seal of its own: the root's, if that
+   * root decided. The cash root is witness enough to a trade's shares.
+   */
+  public Seal passedDown(Kind kind, Tree tree) {
+    return kind == Kind.TRADE && tree == Tree.SECURITIES ? NONE : this;
+  }
+
   public static Seal read(ByteReader in) {
     return new Seal(in.readLong());
   }

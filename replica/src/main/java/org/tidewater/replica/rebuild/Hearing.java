@@ -174,6 +174,14 @@ public final class Hearing {
     }
     if (nowMillis >= place.askAtMillis) {
       place.askAtMillis = nowMillis + RETRY_MILLIS;
+      List<Testimony.Item> seals =
+          place.page == 0 ? rebuild.proofs().shownWith(neighbour, request) : List.of();
+      if (!seals.isEmpty()) {
+        Testimony shown = new Testimony(seals, null);
+        links
+            .to(neighbour)
+            .broadcast(new LinkFrame.Testified(Testimony.Request.CHALLENGE, 0, 0, shown));
+      }
       links.to(neighbour).broadcast(new LinkFrame.Testify(request, place.edition, place.page));
     }
     return place.askAtMillis;

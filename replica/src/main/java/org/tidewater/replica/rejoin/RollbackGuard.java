@@ -2,6 +2,7 @@ package org.tidewater.replica.rejoin;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -66,6 +67,9 @@ public final class RollbackGuard {
 
     /** A frame claimed too much. Only the answer to a fresh enquiry can prove it. */
     boolean suspect;
+
+    /** Whether an answer has shown no gap, even one that proves nothing. */
+    boolean agrees;
 
     /** A child that is ahead, until its link is opened again. */
     boolean disputed;
@@ -155,6 +159,12 @@ public final class RollbackGuard {
   /** Until a majority is known to have stayed up, every replica may be on an old disk. */
   private boolean mayBeOld;
 
+  /** Only a child may know that a root's disks are old, so its first leader waits for those too. */
+  private boolean awaitsChildren;
+
+  /** Whether a child that says it is ahead has failed to show it. */
+  private final Predicate<LedgerName> provesNothing;
+
   private long dueMillis;
 
   /** Whether this leader has seen enough to stop the ledger, though the log may not say so yet. */
@@ -163,7 +173,13 @@ public final class RollbackGuard {
   private boolean lossAccepted;
   private long restartsSeen;
 
-  public RollbackGuard(LedgerReader ledger, RaftGroup raft, boolean firstStart, long nowMillis) {
+  public RollbackGuard(
+      LedgerReader ledger,
+      RaftGroup raft,
+      boolean firstStart,
+      Predicate<LedgerName> provesNothing,
+      long nowMillis) {
+    this.provesNothing = provesNothing;
     this.ledger = ledger;
     this.recovery = ledger.recovery();
     this.enquiries = new Enquiries(ledger, raft, this::isOpen, this::isUnprovedTo);
@@ -171,6 +187,7 @@ public final class RollbackGuard {
     this.founding = firstStart && ledger.nowMillis() == 0;
     this.mayBeOld = !founding && !raft.isMajorityAssured();
     this.waitUntilMillis = mayBeOld ? nowMillis + OUTAGE_WAIT_MILLIS : nowMillis;
+    this.awaitsChildren = mayBeOld && ledger.config().role().isRoot();
   }
 
   public void watch(LinkEnd end, RandomGenerator nonces) {
@@ -206,7 +223,7 @@ public final class RollbackGuard {
         return false;
       }
     }
-    return recovery.isServing() && !stopping;
+    return recovery.isServing() && !stopping && !awaitsChildren;
   }
 
   /** Sees each frame first, and returns whether the link may go on to act on it. */
@@ -284,6 +301,7 @@ public final class RollbackGuard {
     long unapplied = Math.max(0, positions.acknowledged() - watch.end.link().received());
     var comparison =
         new Command.Compared(watch.neighbour, watch.excess(positions.held()), unapplied);
+    watch.agrees = !comparison.isGap();
     boolean wentBack = positions.held() < watch.acknowledgedAtEnquiry;
     Word.Weight weight =
         StartRule.weigh(
@@ -407,6 +425,11 @@ public final class RollbackGuard {
       trusted.forEach(watch -> watch.awaited = false);
     }
     boolean waiting = mayBeOld && nowMillis < waitUntilMillis;
+    awaitsChildren =
+        awaitsChildren
+            && waiting
+            && watches.values().stream()
+                .anyMatch(one -> !one.trusted && !one.agrees && !provesNothing.test(one.neighbour));
     if (mayBeOld && !waiting && recovery.isServing()) {
       noteSilences(nowMillis);
     }
@@ -435,7 +458,7 @@ public final class RollbackGuard {
     if (nowMillis >= watch.askAtMillis) {
       watch.end.broadcast(new LinkFrame.Enquiry(watch.nonce, needsProof(watch)));
       watch.askAtMillis =
-          nowMillis + (waiting && watch.trusted ? HURRIED_RETRY_MILLIS : watch.retryMillis);
+          nowMillis + (waiting && (watch.trusted || awaitsChildren) ? HURRIED_RETRY_MILLIS : watch.retryMillis);
       if (watch.unheard) {
         // Clients wait for this answer, so it is worth a detour.
         watch.askAtMillis = nowMillis + UNHEARD_RETRY_MILLIS;

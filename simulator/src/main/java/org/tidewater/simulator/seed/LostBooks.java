@@ -2,6 +2,9 @@ package org.tidewater.simulator.seed;
 
 import static java.util.Objects.requireNonNull;
 
+import org.tidewater.ledger.posting.JournalLines;
+import org.tidewater.ledger.posting.JournalLine;
+import org.tidewater.ledger.posting.Postings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -68,6 +71,9 @@ public final class LostBooks {
 
   /** The roots whose old disks lack no answer to a desk, and how many they have. */
   private final Map<LedgerName, Integer> rootsThatToldNothing = new HashMap<>();
+
+  /** Whether a link was cut or a leader killed about the latest blow. */
+  private boolean wasDisturbed;
 
   private boolean isOver;
 
@@ -158,11 +164,11 @@ public final class LostBooks {
 
   private boolean hasANewEpoch(LedgerName ledger) {
     Remains remains = struck.get(ledger);
-    // One may have come back whole, and served until its parent was rebuilt. For the other, see
-    // journal/bugs/old-root-serves-beside-child-ahead.md.
+    // One may have come back whole, and served until its parent was rebuilt.
     if ((remains != Remains.BACKUP && wasMendedByLostBooks(ledger))
         || (rootsThatToldNothing.containsKey(ledger)
-            && oldRequests.hasJudgedSinceTheBlow(ledger))) {
+            && oldRequests.hasJudgedSinceTheBlow(ledger)
+            && !couldBeShownASeal(ledger))) {
       oldRequests.forgetTheBlowAt(ledger);
       claims.forgetTheBlowAt(ledger);
     }
@@ -173,6 +179,28 @@ public final class LostBooks {
               + (isNew ? " lost nothing, but has a new epoch" : " is restored, in its old epoch"));
     }
     return isNew;
+  }
+
+  /**
+   * Whether a root lacked a settlement, and every neighbour could say so at once. Any other must
+   * serve, since it hears just what sound books would beside a child that is down or lies.
+   */
+  private boolean couldBeShownASeal(LedgerName root) {
+    if (wasDisturbed || neighboursOf(root).stream().anyMatch(struck::containsKey)) {
+      return false;
+    }
+    Postings journal = cluster.books(root).postings();
+    JournalLines lines = new JournalLines(journal.tape(), journal.checkpoints().getFirst());
+    long lostFromMillis = cluster.books(root).loss().fromMillis();
+    while (lines.hasNext()) {
+      if (lines.next() instanceof JournalLine.Posting one
+          && one.timeMillis() > lostFromMillis
+          && one.cause().receipt() != null
+          && one.cause().receipt().rebuilt()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** One that has just come back on its parent's word is rebuilt again if that parent is lost. */
@@ -262,6 +290,7 @@ public final class LostBooks {
   private void strike(Set<LedgerName> victims) {
     Map<LedgerName, Supplier<Fault>> blows = new LinkedHashMap<>();
     struck.clear();
+    wasDisturbed = false;
     rootsThatToldNothing.clear();
     for (LedgerName victim : victims) {
       simulation.runFor(dice.nextInt(BUSY_MILLIS / 2 / victims.size()));
@@ -294,6 +323,7 @@ public final class LostBooks {
     }
     for (int left = dice.pick(List.of(0, 0, 3)); left > 0; left--) {
       operators.workFor(dice.nextInt(3_000));
+      wasDisturbed = true;
       cluster
           .leader(dice.nextBoolean() ? first : dice.pick(neighboursOf(first)))
           .filter(_ -> cluster.isWhole())
@@ -303,6 +333,7 @@ public final class LostBooks {
   }
 
   private Fault cutALinkOf(Set<LedgerName> victims) {
+    wasDisturbed = true;
     LedgerName victim = dice.pick(List.copyOf(victims));
     List<LedgerName> ends = dice.shuffled(List.of(victim, dice.pick(neighboursOf(victim))));
     return simulation
