@@ -16,6 +16,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Windows, not rates](pacing-by-window.md) | Why did a short stall cost a minute, and how is a crowd started? |
 | [Cold starts](cold-starts.md) | What does a process need before it can carry half of its capacity? |
 | [One line](one-line.md) | How do two ledgers refuse the same trades by name, with no word between them? |
+| [Slow parts](slow-parts.md) | What if a keeper or a leader is slow, and never silent? |
 | [Slow syncs](slow-syncs.md) | How does a ledger tell slow disks from a queue? |
 | [Unmatched sales](unmatched-sales.md) | How are sales that nobody answers kept from stopping other people's trades? |
 | [Liquidity lockup](liquidity-lockup.md) | When is a balance locked, and who gets it when there is too little? |
@@ -39,6 +40,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Waking cold](waking-cold.md) | How do 2,001 processes carry 5,000 trades a second on fewer cores? |
 | [Syncing beside the loop](syncing-beside-the-loop.md) | Why did long bursts stall after a minute, and what may a host do while its disk works? |
 | [Pacing commits](pacing-commits.md) | How often should a busy ledger commit, and what should an idle one cost? |
+| [Beats that follow the load](tempo.md) | How can one machine be both quick when calm and cheap when full? |
 | [Rejoining](rejoining.md) | How does a replica come back with a disk that may be old? |
 | [Restoring](restoring.md) | How does a ledger know that all its replicas have gone back in time, and whose word counts? |
 | [The keeper as a process](keeper-process.md) | How is a keeper placed, trusted and stored, and what does one command need to bring a ledger back? |

@@ -35,6 +35,7 @@ import org.tidewater.ledger.oversight.MoveList;
 import org.tidewater.ledger.oversight.Oversight;
 import org.tidewater.ledger.oversight.Proposals;
 import org.tidewater.ledger.oversight.Sender;
+import org.tidewater.ledger.pool.Pools;
 import org.tidewater.ledger.rulebook.InstrumentList;
 
 /** Takes clients' requests, and lets each through if its sender, its turn and four eyes allow. */
@@ -59,6 +60,7 @@ public final class Reception implements Clerk {
   private final Controls controls;
   private final Dispatch dispatch;
   private final AccessCheck accessCheck;
+  private final Pools pools;
 
   public Reception(
       Context context,
@@ -90,6 +92,7 @@ public final class Reception implements Clerk {
     this.controls = controls;
     this.dispatch = dispatch;
     this.accessCheck = new AccessCheck(credentials, this::lookUpBriefly);
+    this.pools = new Pools(context, archive, oversight, this, references::lookUp);
   }
 
   public Result serve(Command.Request sent) {
@@ -148,11 +151,11 @@ public final class Reception implements Clerk {
   private Result oversee(Command.Request request) {
     return switch (request) {
       case Command.Instruct sent ->
-          oversight.serve(sent, Sender.fromFile(sent.client(), Rights.TRADER));
+          pools.serve(sent, Sender.fromFile(sent.client(), Rights.TRADER));
       case Access.Signed signed -> serveSigned(signed);
       case Access.FromFile sent ->
-          oversight.serve(sent.request(), Sender.fromFile(sent.client(), sent.rights()));
-      default -> oversight.serve(request, Sender.SERVER);
+          pools.serve(sent.request(), Sender.fromFile(sent.client(), sent.rights()));
+      default -> pools.serve(request, Sender.SERVER);
     };
   }
 
@@ -181,7 +184,7 @@ public final class Reception implements Clerk {
     Grant signer = requireNonNull(credentials.find(signed.signer())).grant();
     return refused != null && signed.request() instanceof Control control
         ? controls.unknown(control, signer.client())
-        : oversight.serve(signed.request(), Sender.of(signer));
+        : pools.serve(signed.request(), Sender.of(signer));
   }
 
   @Override
@@ -212,13 +215,17 @@ public final class Reception implements Clerk {
     return controls.approve(client, reference, lifts);
   }
 
+  public Pools pools() {
+    return pools;
+  }
+
   public Credentials credentials() {
     return credentials;
   }
 
   public @Nullable Instruction lookUp(
       ClientId client, Reference reference, Abridgement abridgement) {
-    return references.lookUp(client, reference, abridgement);
+    return pools.lookUp(client, reference, abridgement);
   }
 
   public Instruction withNearMiss(ClientId client, Instruction view, Subtree viewer) {
@@ -234,6 +241,7 @@ public final class Reception implements Clerk {
   public boolean paces(Command.Request request, long nowMillis) {
     return Access.unsigned(request) instanceof Command.Instruct instruct
         && instruct.order() instanceof Order.Settle order
+        && order.remarks().pool() == null
         && pacer.paces(days.timed(order, nowMillis), nowMillis);
   }
 
@@ -267,7 +275,7 @@ public final class Reception implements Clerk {
     if (answer == null) {
       answer = oversight.rehearse(instruct, nowMillis);
     }
-    return answer != null ? answer : intake.rehearse(instruct, nowMillis);
+    return answer != null ? answer : pools.rehearse(instruct, intake.rehearse(instruct, nowMillis));
   }
 
   /** Why it would refuse every new instruction, or null if it would not. */

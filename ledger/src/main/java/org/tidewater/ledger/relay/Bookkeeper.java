@@ -4,11 +4,12 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.Receipt;
-import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.seal.Seals;
 import org.tidewater.ledger.table.CheckedNumber;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Seal;
@@ -43,28 +44,29 @@ final class Bookkeeper {
       int other,
       Receipt.@Nullable Decision decision) {
     settled.add(1);
-    Leg leg = record.leg();
-    ResolvedLeg stake = holder.stake(leg);
+    Asset asset = record.asset();
+    Direction direction = record.direction();
     Cause cause = cause(record, holder, proof, above, decision);
-    if (record.isPayment()) {
-      book.debitLocked(stake, cause);
-    } else {
-      noteCredit(record, leg);
-      book.credit(stake, cause);
+    if (direction == Direction.IN) {
+      noteCredit(record);
     }
-    if (holder instanceof Child child) {
-      child.omnibus.markPosted(leg.asset(), cause.childPosition());
-      child.link.sendSettled(
-          leg.tree(),
-          record.cutoffMillis(),
-          record.direction(),
-          proof.secret(),
-          child.omnibus.balance(leg.asset()),
-          (context.config().role().isHub()
-                  ? above.passedDown(record.kind(), leg.tree())
-                  : seal(record, child, cause.childPosition(), other))
-              .bits());
+    if (!(holder instanceof Child child)) {
+      book.settle(holder.stake(record.leg()), direction, cause);
+      return;
     }
+    long balance = book.settle(child.omnibus, asset, record.units(), direction, cause);
+    child.omnibus.markPosted(asset, cause.childPosition());
+    Seal seal =
+        context.config().role().isHub()
+            ? above.passedDown(record.kind(), asset.tree())
+            : seal(record, child, cause.childPosition(), other);
+    child.link.sendSettled(
+        asset.tree(),
+        record.cutoffMillis(),
+        direction,
+        proof.secret(),
+        balance,
+        seal.bits());
   }
 
   /** A custodian or a bank needs none: its parent has seen all that it has. */
@@ -86,10 +88,11 @@ final class Bookkeeper {
     }
   }
 
-  private void noteCredit(OpenRecord record, Leg leg) {
+  private void noteCredit(OpenRecord record) {
     if (!gate.isRoot() && !gate.goesToParent(record.scope())) {
       noteReturn(record);
     } else if (record.isOwn() || !context.recentCredits().isEmpty()) {
+      Leg leg = record.leg();
       context
           .recentCredits()
           .credited(leg, record.isOwn(), book.unlockedTotal(leg.asset()), context.nowMillis());

@@ -43,14 +43,14 @@ class PaceTest {
   void aLeaderFarFromItsFollowersWaitsLess() {
     assertThat(
             entriesInThreeSeconds(
-                new Pace(Pace.Place.HUB, 2, () -> 20, () -> 0, new SharedBeat()), 1, false))
+                new Pace(Pace.Place.HUB, 2, () -> 20, new Tempo(() -> 0)), 1, false))
         .isEqualTo(3_000 / 4 + 7);
   }
 
   @ParameterizedTest
   @CsvSource({"2, 65", "3, 65", "4, 55", "6, 35"})
   void aBusyLeafHoldsWorkFromWhenItCameAndNapsMeanwhile(int depth, int holdMillis) {
-    Pace pace = new Pace(Pace.Place.LEAF, depth, () -> 1, () -> 0, new SharedBeat());
+    Pace pace = new Pace(Pace.Place.LEAF, depth, () -> 1, new Tempo(() -> 0));
     for (int entry = 0; entry < 70; entry++) {
       pace.proposed(1, false, 3_000);
     }
@@ -62,7 +62,7 @@ class PaceTest {
 
   @Test
   void aLeafWithAFewEntriesASecondNeverWaits() {
-    Pace pace = new Pace(Pace.Place.LEAF, 3, () -> 1, () -> 0, new SharedBeat());
+    Pace pace = new Pace(Pace.Place.LEAF, 3, () -> 1, new Tempo(() -> 0));
     for (long nowMillis = 3_000; nowMillis < 60_000; nowMillis += 130) {
       assertThat(pace.dueMillis(0, 1, nowMillis)).isLessThanOrEqualTo(nowMillis);
       pace.proposed(1, false, nowMillis);
@@ -72,18 +72,16 @@ class PaceTest {
   @ParameterizedTest
   @EnumSource
   void everyPlaceHasABeatWhenItIsFarFromItsFollowers(Pace.Place place) {
-    assertThat(
-            entriesInThreeSeconds(
-                new Pace(place, 6, () -> 20, () -> 0, new SharedBeat()), 1, false))
+    assertThat(entriesInThreeSeconds(new Pace(place, 6, () -> 20, new Tempo(() -> 0)), 1, false))
         .isBetween(90, 3_000);
   }
 
   @ParameterizedTest
   @CsvSource({"2, 75", "20, 150"})
   void smallLedgersKeepToOneBeatOnlyWhileTheirHostIsBusy(int gapMillis, int turnsWithEntries) {
-    SharedBeat host = new SharedBeat();
+    Tempo host = new Tempo(() -> 79);
     Pace[] paces = new Pace[100];
-    Arrays.setAll(paces, _ -> new Pace(Pace.Place.SHARED_LEAF, 3, () -> 1, () -> 0, host));
+    Arrays.setAll(paces, _ -> new Pace(Pace.Place.SHARED_LEAF, 3, () -> 1, host));
     Map<Pace, Long> queued = new LinkedHashMap<>();
     Set<Long> turns = new HashSet<>();
     for (long now = 3_000; now < 7_000; now++) {
@@ -114,7 +112,7 @@ class PaceTest {
   })
   void aDistantLeaderHurriesOnlyAsFarAsItsMachineHasRoom(
       Pace.Place place, int distanceMillis, int busyPercent, int holdMillis) {
-    Pace pace = new Pace(place, 3, () -> distanceMillis, () -> busyPercent, new SharedBeat());
+    Pace pace = new Pace(place, 3, () -> distanceMillis, new Tempo(() -> busyPercent));
     for (int entry = 0; entry < 70; entry++) {
       pace.proposed(1, false, 3_200);
     }
@@ -125,7 +123,7 @@ class PaceTest {
   @Test
   void aLongerBeatFreesNoBurst() {
     int[] busyPercent = {0};
-    Pace pace = new Pace(Pace.Place.LEAF, 3, () -> 20, () -> busyPercent[0], new SharedBeat());
+    Pace pace = new Pace(Pace.Place.LEAF, 3, () -> 20, new Tempo(() -> busyPercent[0]));
     for (int entry = 0; entry < 70; entry++) {
       pace.proposed(1, false, 3_000);
     }
@@ -136,8 +134,63 @@ class PaceTest {
     assertThat(pace.dueMillis(0, 1, 3_000)).isEqualTo(3_065);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 3, 12", "55, 3, 12", "67, 5, 20", "79, 10, 40", "91, 20, 80", "100, 20, 80"})
+  void aSharedBeatIsShortWhileTheMachineHasRoom(int fullPercent, int hubMillis, int leafMillis) {
+    Tempo host = new Tempo(() -> fullPercent);
+    Pace leaf = busyLeaf(host);
+    Pace hub = new Pace(Pace.Place.SHARED_HUB, 2, () -> 1, host);
+
+    assertThat(leaf.dueMillis(0, 1, 2_400)).isEqualTo(2_400 + leafMillis);
+    assertThat(hub.dueMillis(0, 1, 2_400)).isEqualTo(2_400 + hubMillis);
+  }
+
+  @Test
+  void aHeartbeatWaitsOnlyForAPartOfALongBeat() {
+    Pace pace = busyLeaf(new Tempo(() -> 100));
+
+    assertThat(pace.onBeat(2_401, 2_400)).isEqualTo(2_480);
+    assertThat(pace.onBeatOrPart(2_401, 2_400)).isEqualTo(2_440);
+  }
+
+  @Test
+  void aBookmarkFollowsEachBeatOnceMostEntriesHaveCommitted() {
+    Pace pace = busyLeaf(new Tempo(() -> 79));
+    for (int entry = 0; entry < 1_000; entry++) {
+      pace.committed(entry % 10 == 0 ? 30 : 7);
+    }
+
+    long first = pace.nextBookmarkMillis(2_420);
+    assertThat(first - 2_440).isBetween(7L, 8L);
+    assertThat(pace.nextBookmarkMillis(first)).isEqualTo(first + 40);
+  }
+
+  @Test
+  void localWorkMovesNoBookmarkHoweverFullItMakesTheMachine() {
+    Pace pace = new Pace(Pace.Place.SHARED_LEAF, 3, () -> 1, new Tempo(() -> 100));
+    for (int entry = 0; entry < 1_000; entry++) {
+      pace.proposed(0, false, 2_400);
+    }
+
+    assertThat(pace.nextBookmarkMillis(2_400)).isEqualTo(2_450);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"79, 0", "85, 2401", "100, 2402"})
+  void onlyALoopOnAFullMachineLeavesInputUnread(int fullPercent, long untilMillis) {
+    assertThat(new Tempo(() -> fullPercent).napUntilMillis(2_400)).isEqualTo(untilMillis);
+  }
+
+  private static Pace busyLeaf(Tempo host) {
+    Pace pace = new Pace(Pace.Place.SHARED_LEAF, 3, () -> 1, host);
+    for (int entry = 0; entry < 100; entry++) {
+      pace.proposed(1, false, 2_400);
+    }
+    return pace;
+  }
+
   private static Pace near() {
-    return new Pace(Pace.Place.HUB, 2, () -> 1, () -> 0, new SharedBeat());
+    return new Pace(Pace.Place.HUB, 2, () -> 1, new Tempo(() -> 0));
   }
 
   private static int entriesInThreeSeconds(Pace pace, int messages, boolean full) {
