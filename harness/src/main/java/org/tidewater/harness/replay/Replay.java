@@ -253,7 +253,7 @@ public final class Replay implements PreparedReplay {
   }
 
   private boolean goesByName(int instruction) {
-    return pairing == Pairing.BY_NAME && !targets.scope(instruction).isInternal();
+    return pairing != Pairing.BY_TICKET && !targets.scope(instruction).isInternal();
   }
 
   private void giveUp(int instruction, long nowMillis) {
@@ -331,7 +331,8 @@ public final class Replay implements PreparedReplay {
             : InstructionRequest.receive(reference, deadline).ticket(ticket);
     builder.hold(trade < heldTrades && TradeSide.of(instruction) == TradeSide.SELLER);
     if (goesByName(instruction)) {
-      builder.byName(targets.counterparty(instruction).value()).commonId(trades.id(trade));
+      builder.byName(targets.counterparty(instruction).value());
+      builder.commonId(pairing == Pairing.BY_NAME ? trades.id(trade) : null);
     }
     if (trade < datedTrades) {
       builder.settlementDate(Instant.ofEpochMilli(startEpochMillis + dateMillis).toString());

@@ -201,7 +201,7 @@ public final class Bench {
           beside("prepare", () -> sender.prepare(workload.trades(), clients));
       new Funding(workload.topology(), clients, out).fund(workload.holdings());
       setUp.add(done("Funded"));
-      if (pairing == Pairing.BY_NAME) {
+      if (pairing != Pairing.BY_TICKET) {
         Introductions.exchange(clients, workload.buyersBySeller());
         setUp.add(done("Exchanged cards"));
       }

@@ -69,6 +69,11 @@ public final class BenchCommand extends Subcommand {
       description = "Each side names the other and gives the trade's id, in place of a ticket.")
   boolean byName;
 
+  @Option(
+      names = "--no-ids",
+      description = "With --by-name, gives no id, so every trade is matched by notes.")
+  boolean noIds;
+
   @Option(names = "--unpacked", description = "Gives each replica its own process.")
   boolean unpacked;
 
@@ -223,10 +228,11 @@ public final class BenchCommand extends Subcommand {
   }
 
   private Pairing pairing() {
-    return byName ? Pairing.BY_NAME : Pairing.BY_TICKET;
+    return noIds ? Pairing.WITHOUT_IDS : byName ? Pairing.BY_NAME : Pairing.BY_TICKET;
   }
 
   private void checkOptions() {
+    require(byName || !noIds, "--no-ids needs --by-name");
     require(drivers.isEmpty() || running != null, "--drivers needs --running");
     require(Set.copyOf(drivers).size() == drivers.size(), "--drivers names one twice");
     drivers.forEach(Address::parse);
