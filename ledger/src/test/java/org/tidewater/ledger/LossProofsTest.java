@@ -20,7 +20,8 @@ class LossProofsTest extends RebuildFixture {
   private List<Testimony.Item> postingsOfTheBank() {
     Ledger bank = net.ledgers.get("bank1");
     Deposition all =
-        requireNonNull(bank.rebuild().answer(ROOT, Testimony.Request.challenge(0, 0), bank::postings));
+        requireNonNull(
+            bank.rebuild().answer(ROOT, Testimony.Request.challenge(0, 0), bank::postings));
     all.read();
     return all.nextPage().items();
   }

@@ -1,7 +1,5 @@
 package org.tidewater.replica;
 
-import org.tidewater.ledger.command.Testimony;
-import org.tidewater.replica.rebuild.Challenges;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +11,7 @@ import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Bookmark;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Protecting;
+import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.operate.Recovery;
@@ -35,6 +34,7 @@ import org.tidewater.replica.member.Confirmation;
 import org.tidewater.replica.member.Gate;
 import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.read.Barriers;
+import org.tidewater.replica.rebuild.Challenges;
 import org.tidewater.replica.rebuild.Hearing;
 import org.tidewater.replica.rebuild.WitnessStand;
 import org.tidewater.replica.rejoin.RollbackGuard;

@@ -1,11 +1,8 @@
 package org.tidewater.ledger.link;
 
-import org.tidewater.protocol.value.Hasher;
-import org.tidewater.protocol.value.Attempt;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.context.RunningDigest;
 import org.tidewater.ledger.table.CheckedNumber;
@@ -15,8 +12,10 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageCodec;
 import org.tidewater.protocol.message.MessageRun;
 import org.tidewater.protocol.message.MessageView;
+import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Hasher;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
@@ -221,7 +220,13 @@ public final class Link {
   public void noteCutBy(long id) {
     cuts =
         new Cuts(
-            state(), id, restarts(), sharedThrough(), cuts.receivedBefore(), cuts.receivedAfter(), firstUnused());
+            state(),
+            id,
+            restarts(),
+            sharedThrough(),
+            cuts.receivedBefore(),
+            cuts.receivedAfter(),
+            firstUnused());
   }
 
   /** The furthest that either end's books have gone back, or the largest long if neither has. */
@@ -233,7 +238,14 @@ public final class Link {
   public void partedAfter(long position) {
     long shared = Math.min(position, sharedThrough());
     cuts =
-        new Cuts(state(), cutBy(), restarts(), shared, cuts.receivedBefore(), cuts.receivedAfter(), firstUnused());
+        new Cuts(
+            state(),
+            cutBy(),
+            restarts(),
+            shared,
+            cuts.receivedBefore(),
+            cuts.receivedAfter(),
+            firstUnused());
   }
 
   /** How often its positions have jumped. */

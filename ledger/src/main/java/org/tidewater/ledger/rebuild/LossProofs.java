@@ -1,13 +1,11 @@
 package org.tidewater.ledger.rebuild;
 
-import java.util.stream.Stream;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.command.Testimony.Posted;
@@ -54,10 +52,12 @@ public final class LossProofs {
     Link link = links.get(child);
     return items.stream()
         .flatMap(item -> item instanceof Posted one ? Stream.of(one) : Stream.empty())
-        .filter(one -> isLacked(link, one, one.position() == 0 ? link.firstUnused() : one.position()))
+        .filter(
+            one -> isLacked(link, one, one.position() == 0 ? link.firstUnused() : one.position()))
         .limit(MOST_SEALS)
         .flatMap(one ->
-            placesOf(one, link).mapToObj(at -> new Posted(at, one.settlement(), Via.NONE, one.seal())))
+            placesOf(one, link)
+                .mapToObj(at -> new Posted(at, one.settlement(), Via.NONE, one.seal())))
         .toList();
   }
 
@@ -142,6 +142,9 @@ public final class LossProofs {
 
   Section section() {
     return Section.ofRecord(
-        "shown-seals", Stored.class, () -> new Stored(shownId), stored -> shownId = stored.shownId());
+        "shown-seals",
+        Stored.class,
+        () -> new Stored(shownId),
+        stored -> shownId = stored.shownId());
   }
 }

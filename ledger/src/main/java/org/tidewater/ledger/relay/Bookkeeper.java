@@ -61,12 +61,7 @@ final class Bookkeeper {
             ? above.passedDown(record.kind(), asset.tree())
             : seal(record, child, cause.childPosition(), other);
     child.link.sendSettled(
-        asset.tree(),
-        record.cutoffMillis(),
-        direction,
-        proof.secret(),
-        balance,
-        seal.bits());
+        asset.tree(), record.cutoffMillis(), direction, proof.secret(), balance, seal.bits());
   }
 
   /** A custodian or a bank needs none: its parent has seen all that it has. */

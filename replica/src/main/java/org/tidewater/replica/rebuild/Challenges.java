@@ -1,12 +1,12 @@
 package org.tidewater.replica.rebuild;
 
-import org.tidewater.ledger.rebuild.LossProofs;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Rebuilding;
 import org.tidewater.ledger.command.Testimony;
+import org.tidewater.ledger.rebuild.LossProofs;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.cover.Proposer;
 import org.tidewater.replica.link.LinkEnds;
@@ -68,7 +68,8 @@ public final class Challenges {
       Challenge challenge =
           challenges.computeIfAbsent(
               child, _ -> new Challenge(ledger.links().get(child).acknowledged()));
-      dueMillis = challenge.hasFailed ? dueMillis : Math.min(dueMillis, ask(child, challenge, nowMillis));
+      dueMillis =
+          challenge.hasFailed ? dueMillis : Math.min(dueMillis, ask(child, challenge, nowMillis));
     }
     return dueMillis;
   }

@@ -2,13 +2,13 @@ package org.tidewater.replica.rejoin;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.tidewater.ledger.LedgerReader;
@@ -458,7 +458,10 @@ public final class RollbackGuard {
     if (nowMillis >= watch.askAtMillis) {
       watch.end.broadcast(new LinkFrame.Enquiry(watch.nonce, needsProof(watch)));
       watch.askAtMillis =
-          nowMillis + (waiting && (watch.trusted || awaitsChildren) ? HURRIED_RETRY_MILLIS : watch.retryMillis);
+          nowMillis
+              + (waiting && (watch.trusted || awaitsChildren)
+                  ? HURRIED_RETRY_MILLIS
+                  : watch.retryMillis);
       if (watch.unheard) {
         // Clients wait for this answer, so it is worth a detour.
         watch.askAtMillis = nowMillis + UNHEARD_RETRY_MILLIS;

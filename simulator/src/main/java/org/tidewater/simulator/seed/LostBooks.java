@@ -2,9 +2,6 @@ package org.tidewater.simulator.seed;
 
 import static java.util.Objects.requireNonNull;
 
-import org.tidewater.ledger.posting.JournalLines;
-import org.tidewater.ledger.posting.JournalLine;
-import org.tidewater.ledger.posting.Postings;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -15,6 +12,9 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.posting.JournalLine;
+import org.tidewater.ledger.posting.JournalLines;
+import org.tidewater.ledger.posting.Postings;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.simulator.Simulation;
