@@ -77,7 +77,7 @@ public final class Admission {
         new Sessions(context.self(), route, context.clock(), context.random(), new Greetings());
     var skip = new TermSkip(context.clock(), context.random());
     rejoin = new Rejoin(context.size(), skip);
-    pact = new Pact(context.self(), context.size(), sessions, context.random());
+    pact = new Pact(context.self(), context.size(), sessions);
     boolean unbroken = host.arrival().unbroken().contains(context.ledger()) && !store.isDoubted();
     headStartMillis = unbroken ? SHORT_HEAD_START_MILLIS : HEAD_START_MILLIS;
     if (unbroken) {

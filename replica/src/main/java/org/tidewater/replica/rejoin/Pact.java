@@ -2,7 +2,6 @@ package org.tidewater.replica.rejoin;
 
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.log.Position;
@@ -58,10 +57,10 @@ public final class Pact {
   private @Nullable Pledge own;
   private int holder = Vote.NOBODY;
 
-  public Pact(int self, int size, Sessions sessions, RandomGenerator random) {
+  public Pact(int self, int size, Sessions sessions) {
     this.self = self;
     this.sessions = sessions;
-    this.life = random.nextLong();
+    this.life = sessions.incarnation();
     this.sides = Stream.generate(Side::new).limit(size == 3 ? size : 0).toList();
   }
 

@@ -91,6 +91,10 @@ public final class Sessions implements PeerSender {
     begin(new Epoch(random.nextLong(), epoch.round()));
   }
 
+  long incarnation() {
+    return epoch.incarnation();
+  }
+
   private void begin(Epoch next) {
     epoch = next;
     for (Session session : sessions) {

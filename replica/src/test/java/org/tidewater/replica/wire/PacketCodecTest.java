@@ -80,11 +80,7 @@ class PacketCodecTest {
                     false),
                 new PeerMessage.Appended(1, 2, echo, 5, 6, true, false, true, 7, 80),
                 new PeerMessage.Mismatch(1, 2, 5, echo, 6),
-                new PeerMessage.Sounding(3, PeerMessage.Sounding.Step.ECHO, 77),
                 new PeerMessage.Doubt(2),
- new PeerMessage.Forgotten(2),
- new PeerMessage.Reminded(2, List.of()),
- new PeerMessage.Terms(1, true, new PeerMessage.Terms.Pledge(2, position, 3), 4, 5),
                 new PeerMessage.Invitation(3, true),
                 new PeerMessage.VoteRequest(true, 1, position, 2, 3),
                 new PeerMessage.VoteReply(false, 1, true, 2),
@@ -124,8 +120,8 @@ class PacketCodecTest {
                     TAG,
                     Losses.NONE,
                     null,
-                    2,
-                    true)),
+                    Vote.NOBODY,
+                    false)),
             new LinkFrame.Swap(1, TAG, CoverTag.BLANK),
             new LinkFrame.Swapped(2, TAG),
             new LinkFrame.Messages(
@@ -141,6 +137,26 @@ class PacketCodecTest {
     return Stream.concat(Stream.concat(peers, others), keepers(position, run))
         .map(frame -> new Envelope(BANK, frame instanceof LinkFrame ? FUND : BANK, 1, frame))
         .toList();
+  }
+
+  @Test
+  void framesThatNoStoredPacketHasYetComeBackTheSame() {
+    Position position = new Position(2, 3);
+    var standing =
+        new ReplicaStanding(4, position, 1, true, position, false, 9, TAG, Losses.NONE, null, 2, true);
+    Stream<Frame> peers =
+        Stream.of(
+                new PeerMessage.Sounding(3, PeerMessage.Sounding.Step.ECHO, 77),
+                new PeerMessage.Forgotten(2),
+                new PeerMessage.Reminded(2, List.of()),
+                new PeerMessage.Terms(1, true, new PeerMessage.Terms.Pledge(2, position, 3), 4, 5))
+            .map(message -> new Frame.Peer(9, message));
+    List<Envelope> sent =
+        Stream.concat(peers, Stream.of(new Frame.Hello(new Epoch(1, 2), Epoch.UNKNOWN, 3, true, standing)))
+            .map(frame -> new Envelope(BANK, BANK, 1, frame))
+            .toList();
+
+    assertThat(PacketCodec.decode(PacketCodec.encode(sent))).isEqualTo(sent);
   }
 
   @Test
