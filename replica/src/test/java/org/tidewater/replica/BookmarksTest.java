@@ -339,7 +339,8 @@ class BookmarksTest extends KeptNetwork {
     rig.run(500);
 
     assertThat(rig.sentSince(electedMillis))
-        .anyMatch(sent -> sent.from().ledger().equals(CSD) && sent.is(PeerMessage.Bookmarked.class));
+        .anyMatch(
+            sent -> sent.from().ledger().equals(CSD) && sent.is(PeerMessage.Bookmarked.class));
     emptyKeeper();
     rollBack.run();
     assertHalts(SELLER);

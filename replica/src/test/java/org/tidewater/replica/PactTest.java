@@ -52,7 +52,14 @@ class PactTest extends KeptNetwork {
   }
 
   @ParameterizedTest
-  @CsvSource({"SAME, false", "OLD, false", "EMPTY, false", "SAME, true", "OLD, true", "EMPTY, true"})
+  @CsvSource({
+    "SAME, false",
+    "OLD, false",
+    "EMPTY, false",
+    "SAME, true",
+    "OLD, true",
+    "EMPTY, true"
+  })
   void eitherComesBackOnAnyDiskAndThenSoDoesTheOther(Disk disk, boolean leaderFirst) {
     Machine first = leaderFirst ? leader : follower;
     Machine second = leaderFirst ? follower : leader;

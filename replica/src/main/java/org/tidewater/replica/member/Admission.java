@@ -263,7 +263,12 @@ public final class Admission {
   private Evidence.Own own(boolean firstStart) {
     boolean hasReferee = log.ledger().recovery().protection().referee() != null;
     return new Evidence.Own(
- context.self(),        standing(), context.store().isDoubted(), firstStart, hasReferee, log.ledger().nowMillis());
+        context.self(),
+        standing(),
+        context.store().isDoubted(),
+        firstStart,
+        hasReferee,
+        log.ledger().nowMillis());
   }
 
   ReplicaStanding standing() {

@@ -169,7 +169,10 @@ public final class Pact {
       side.pledge = given;
       side.held = false;
     }
-    if (own != null && peer == holder && terms.yourLife() == life && terms.renounced() >= own.number()) {
+    if (own != null
+        && peer == holder
+        && terms.yourLife() == life
+        && terms.renounced() >= own.number()) {
       own = null;
     }
   }

@@ -135,7 +135,8 @@ public record Evidence(Own own, Peers peers, Keeper keeper, boolean vouched) {
 
   /** A peer holds this replica's pledge, and so has all that it can have acknowledged. */
   boolean isPledgeHeld() {
-    return peers.heard().stream().anyMatch(peer -> peer.pledgeOf() == own.replica()) && !lacksMarkedWork();
+    return peers.heard().stream().anyMatch(peer -> peer.pledgeOf() == own.replica())
+        && !lacksMarkedWork();
   }
 
   /** They may have been the only ones to hold an entry. */

@@ -128,8 +128,8 @@ public final class PacketCodec {
             CoverTag.read(in),
             isLong ? Losses.read(in) : Losses.NONE,
             isLong ? in.readNullable(PacketCodec::readHalt) : null,
- isOfPact ? in.readInt() : Vote.NOBODY,
- isOfPact && in.readBoolean()));
+            isOfPact ? in.readInt() : Vote.NOBODY,
+            isOfPact && in.readBoolean()));
   }
 
   private static Position readMark(ByteReader in, boolean isLong) {

@@ -52,7 +52,8 @@ final class PeerCodec {
               .writeBoolean(m.whole())
               .writeList(m.held(), HeldBookmark::write);
       case PeerMessage.Forgotten m -> out.writeByte(91).writeInt(m.term());
-      case PeerMessage.Reminded m -> out.writeByte(92).writeInt(m.term()).writeList(m.held(), HeldBookmark::write);
+      case PeerMessage.Reminded m ->
+          out.writeByte(92).writeInt(m.term()).writeList(m.held(), HeldBookmark::write);
       case PeerMessage.Terms m ->
           out.writeByte(93)
               .writeLong(m.life())
@@ -264,7 +265,11 @@ final class PeerCodec {
       case 92 -> new PeerMessage.Reminded(in.readInt(), in.readList(HeldBookmark::read));
       case 93 ->
           new PeerMessage.Terms(
-              in.readLong(), in.readBoolean(), in.readNullable(PeerCodec::readPledge), in.readLong(), in.readInt());
+              in.readLong(),
+              in.readBoolean(),
+              in.readNullable(PeerCodec::readPledge),
+              in.readLong(),
+              in.readInt());
       case 48 -> new PeerMessage.Holds(in.readInt(), LedgerName.read(in), in.readLong());
       case 43 -> new PeerMessage.Cleared(in.readLong(), 0, in.readBoolean());
       case 44 -> new PeerMessage.Cleared(in.readLong(), in.readLong(), in.readBoolean());

@@ -248,7 +248,8 @@ public sealed interface PeerMessage {
    * @param missesThird the third replica's connection has closed, and it has been silent since
    * @param renounced it holds no pledge of {@code yourLife} up to this number, and never will
    */
-  record Terms(long life, boolean missesThird, @Nullable Pledge pledge, long yourLife, int renounced)
+  record Terms(
+      long life, boolean missesThird, @Nullable Pledge pledge, long yourLife, int renounced)
       implements PeerMessage {
     /** Its giver has worked only with the receiver since it was at this position and term. */
     public record Pledge(int number, Position last, int term) {}

@@ -39,6 +39,17 @@ public record ReplicaStanding(
   /** What it would say if its disk were moved aside. */
   public ReplicaStanding emptied() {
     return new ReplicaStanding(
-        term, Position.START, Vote.NOBODY, false, mark, false, 0, CoverTag.NONE, Losses.NONE, null, Vote.NOBODY, false);
+        term,
+        Position.START,
+        Vote.NOBODY,
+        false,
+        mark,
+        false,
+        0,
+        CoverTag.NONE,
+        Losses.NONE,
+        null,
+        Vote.NOBODY,
+        false);
   }
 }

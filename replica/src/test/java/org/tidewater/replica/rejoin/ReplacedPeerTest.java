@@ -46,6 +46,17 @@ class ReplacedPeerTest {
 
   private static ReplicaStanding standing(int term, Position last) {
     return new ReplicaStanding(
-        term, last, Vote.NOBODY, true, Position.START, false, 0, CoverTag.NONE, Losses.NONE, null, Vote.NOBODY, false);
+        term,
+        last,
+        Vote.NOBODY,
+        true,
+        Position.START,
+        false,
+        0,
+        CoverTag.NONE,
+        Losses.NONE,
+        null,
+        Vote.NOBODY,
+        false);
   }
 }

@@ -78,7 +78,18 @@ class SuccessiveLossesTest {
 
   private static ReplicaStanding standing(Position last, boolean voting) {
     return new ReplicaStanding(
-        1, last, Vote.NOBODY, voting, Position.START, false, 0, CoverTag.NONE, Losses.NONE, null, Vote.NOBODY, false);
+        1,
+        last,
+        Vote.NOBODY,
+        voting,
+        Position.START,
+        false,
+        0,
+        CoverTag.NONE,
+        Losses.NONE,
+        null,
+        Vote.NOBODY,
+        false);
   }
 
   private boolean votesWith(Position last) {

@@ -143,7 +143,8 @@ class PacketCodecTest {
   void framesThatNoStoredPacketHasYetComeBackTheSame() {
     Position position = new Position(2, 3);
     var standing =
-        new ReplicaStanding(4, position, 1, true, position, false, 9, TAG, Losses.NONE, null, 2, true);
+        new ReplicaStanding(
+            4, position, 1, true, position, false, 9, TAG, Losses.NONE, null, 2, true);
     Stream<Frame> peers =
         Stream.of(
                 new PeerMessage.Sounding(3, PeerMessage.Sounding.Step.ECHO, 77),
@@ -152,7 +153,9 @@ class PacketCodecTest {
                 new PeerMessage.Terms(1, true, new PeerMessage.Terms.Pledge(2, position, 3), 4, 5))
             .map(message -> new Frame.Peer(9, message));
     List<Envelope> sent =
-        Stream.concat(peers, Stream.of(new Frame.Hello(new Epoch(1, 2), Epoch.UNKNOWN, 3, true, standing)))
+        Stream.concat(
+                peers,
+                Stream.of(new Frame.Hello(new Epoch(1, 2), Epoch.UNKNOWN, 3, true, standing)))
             .map(frame -> new Envelope(BANK, BANK, 1, frame))
             .toList();
 
