@@ -187,7 +187,8 @@ public final class RollbackGuard {
     this.founding = firstStart && ledger.nowMillis() == 0;
     this.mayBeOld = !founding && !raft.isMajorityAssured();
     this.waitUntilMillis = mayBeOld ? nowMillis + OUTAGE_WAIT_MILLIS : nowMillis;
-    this.awaitsChildren = mayBeOld && ledger.config().role().isRoot();
+    // Books with no key can check no seal.
+    this.awaitsChildren = mayBeOld && ledger.config().role().isRoot() && recovery.hasSealKey();
   }
 
   public void watch(LinkEnd end, RandomGenerator nonces) {
