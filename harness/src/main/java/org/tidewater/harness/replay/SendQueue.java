@@ -18,11 +18,11 @@ import org.tidewater.protocol.value.LedgerName;
  * those with the most time left first.
  */
 final class SendQueue {
-  /** What falls due behind these joins the next batch, so batches grow as a ledger slows. */
-  private static final int BATCHES_IN_FLIGHT = 2;
+  /** Each answer waits for a beat and a bookmark, and what falls due meanwhile need not. */
+  private static final int BATCHES_IN_FLIGHT = 16;
 
-  /** A long batch gains nothing by waiting, and holding it back would lighten the offered load. */
-  private static final int LONG_BATCHES_IN_FLIGHT = 16;
+  /** Of short batches, while a ledger puts sellers off. Long ones would lighten its load by waiting. */
+  private static final int BATCHES_IN_AN_OVERLOAD = 2;
 
   private static final int LONG_BATCH = 250;
 
@@ -86,7 +86,7 @@ final class SendQueue {
     // A busy ledger always has a few new sellers waiting, and they must not shut the others out.
     if (nowMillis >= restUntilMillis
         && sellers.size() < LONG_BATCH
-        && inFlight < BATCHES_IN_FLIGHT) {
+        && inFlight < BATCHES_IN_AN_OVERLOAD) {
       for (int left = nextReturn; left > 0 && hasPutOff(); left--) {
         sellers.add(putOff.removeLast().seller());
       }
@@ -106,7 +106,7 @@ final class SendQueue {
   boolean canSend(long nowMillis) {
     int waiting = waiting();
     return waiting >= (nowMillis < gatherUntilMillis ? WORTH_SENDING : 1)
-        && inFlight < (waiting < LONG_BATCH ? BATCHES_IN_FLIGHT : LONG_BATCHES_IN_FLIGHT);
+        && inFlight < (waiting < LONG_BATCH && hasPutOff() ? BATCHES_IN_AN_OVERLOAD : BATCHES_IN_FLIGHT);
   }
 
   private int waiting() {

@@ -60,8 +60,10 @@ public final class EventStream implements OpenEndedBody {
   /** No later event may leave, since no majority is known to have had the books that hold it. */
   private long cleared;
 
-  private boolean clearing;
-  private boolean waitedToClear;
+  /** The newest whose confirmation has been asked for. It need not wait for an earlier one's. */
+  private long asked;
+
+  private boolean asking;
   private boolean scheduled;
   private boolean waiting;
   private boolean keepsUp;
@@ -187,21 +189,21 @@ public final class EventStream implements OpenEndedBody {
   private void clear() {
     long newest = caller.replica().inspect().events(client, 0, 0).last();
     newestSeen = newestSeen == Long.MAX_VALUE ? newest : newestSeen;
-    if (clearing || newest <= cleared) {
+    if (newest <= Math.max(asked, cleared)) {
       return;
     }
-    clearing = true;
+    asked = newest;
+    asking = true;
     caller
         .replica()
         .whenConfirmed(sound -> {
-          clearing = false;
-          cleared = sound ? newest : cleared;
-          if (waitedToClear) {
-            waitedToClear = false;
+          cleared = sound ? Math.max(cleared, newest) : cleared;
+          asked = sound || asked > newest ? asked : cleared;
+          if (!asking) {
             pump();
           }
         });
-    waitedToClear = clearing;
+    asking = false;
   }
 
   /** With a fixed number, a stream would fall behind a ledger whose turns each end more. */
