@@ -1,5 +1,7 @@
 package org.tidewater.replica;
 
+import java.util.function.Consumer;
+import org.tidewater.replica.consensus.BusyPeers;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -67,10 +69,12 @@ public final class Host implements AutoCloseable {
   // Made once, since under the quick compiler each new lambda is a call into the JVM.
   private final BiConsumer<HostId, List<byte[]>> outlet = this::send;
   private final IntToLongFunction stepper = this::step;
+  private final Consumer<HostId> suspect = this::suspect;
   private final Runnable releaseHeld = this::releaseHeld;
 
   private final BitSet advanced = new BitSet();
   private final Gathering gathering = new Gathering();
+  private final BusyPeers busyPeers = new BusyPeers();
   private long turnMillis;
   private boolean stopped;
 
@@ -107,6 +111,7 @@ public final class Host implements AutoCloseable {
         gathering.add(config.replicas().get(number).members(), replica);
       }
       byName.put(replica.name(), replica);
+      config.replicas().get(number).members().forEach(busyPeers::add);
     }
     switchover = new Switchover(loop, replicas);
   }
@@ -155,7 +160,9 @@ public final class Host implements AutoCloseable {
       return;
     }
     try {
-      wantedMillis = Math.min(wantedMillis, loop.nowMillis());
+      long nowMillis = loop.nowMillis();
+      wantedMillis = Math.min(wantedMillis, nowMillis);
+      busyPeers.heard(from, nowMillis);
       dispatch(from, packet);
     } catch (RuntimeException e) {
       halt(e);
@@ -174,6 +181,10 @@ public final class Host implements AutoCloseable {
     if (!stopped) {
       replicas.forEach(replica -> replica.lost(peer));
     }
+  }
+
+  private void suspect(HostId silent) {
+    replicas.forEach(replica -> replica.suspect(silent));
   }
 
   private void dispatch(HostId from, byte[] packet) {
@@ -226,6 +237,7 @@ public final class Host implements AutoCloseable {
       long now = loop.nowMillis();
       turnMillis = now;
       gathering.step(now);
+      long silentMillis = busyPeers.runTimers(now, suspect);
       loop.agenda().visit(now, stepper);
       loop.outgoing().releaseEarly(outlet);
       long syncStart = loop.nowMillis();
@@ -245,6 +257,7 @@ public final class Host implements AutoCloseable {
       long due =
           packetsToSelf.isEmpty() && unapplied.isEmpty() ? loop.agenda().nextDueMillis(now) : now;
       due = Math.min(due, Math.max(now, loop.store().dueMillis()));
+      due = Math.min(due, silentMillis);
       wantedMillis = Math.max(due, loop.nowMillis());
       return due;
     } catch (IOException | RuntimeException e) {

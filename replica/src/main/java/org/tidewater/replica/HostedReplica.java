@@ -244,6 +244,13 @@ final class HostedReplica {
     }
   }
 
+  void suspect(HostId silent) {
+    int leader = member.raft().leader();
+    if (leader != Vote.NOBODY && config.members().get(leader).equals(silent)) {
+      loop.agenda().wakeBy(number, member.raft().suspectLeader());
+    }
+  }
+
   private void stayAwake() {
     awakeUntilMillis = loop.nowMillis() + AWAKE_MILLIS;
   }

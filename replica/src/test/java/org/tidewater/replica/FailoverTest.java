@@ -61,6 +61,23 @@ class FailoverTest {
     }
   }
 
+  @Test
+  void aLeaderThatWritesAllTheTimeIsMissedSooner() {
+    Rig rig = Rig.alone(3);
+    Machine leader = rig.leader(Rig.CSD);
+    List<Machine> followers = rig.followers(Rig.CSD);
+    long start = rig.nowMillis;
+    for (int millis = 0; millis < 3_000; millis += 20) {
+      rig.run(20);
+      leader.replica().submit(List.of(Orders.open("a")), _ -> {});
+    }
+    assertThat(rig.sentSince(start)).noneMatch(frame -> frame.is(PeerMessage.Doubt.class));
+    leader.paused = true;
+
+    assertThat(rig.runUntil(() -> followers.stream().anyMatch(at -> at.status().isLeader())))
+        .isLessThan(230);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 90, 180})
   void aNeighbourWithUnansweredMessagesGetsAnIdleLedgersLeaderReplaced(int phaseMillis) {

@@ -18,6 +18,9 @@ final class LeaderWatch {
   /** A timer that runs this late shows that this host was stalled, and may have input unread. */
   private static final int LATE_MILLIS = 15;
 
+  /** A leader with work ahead has spoken within this time. */
+  private static final int LATELY_MILLIS = 450;
+
   private static final int MOST_REPRIEVES = 2;
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -62,6 +65,13 @@ final class LeaderWatch {
   void want() {
     if (doubtAtMillis != NEVER) {
       doubtAtMillis = Math.min(doubtAtMillis, heardMillis + QUIET_MILLIS);
+    }
+  }
+
+  /** A leader at rest is left alone, since the patience that it last asked for may be stale. */
+  void suspect(long nowMillis) {
+    if (doubtAtMillis != NEVER && nowMillis - heardMillis <= LATELY_MILLIS) {
+      doubtAtMillis = nowMillis;
     }
   }
 

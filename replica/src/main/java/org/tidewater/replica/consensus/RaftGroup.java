@@ -323,6 +323,12 @@ public final class RaftGroup {
     leaderWatch.want();
   }
 
+  /** Hears that the leader's host has fallen silent. Returns when {@link #runTimers} is due. */
+  public long suspectLeader() {
+    leaderWatch.suspect(now());
+    return leaderWatch.dueMillis();
+  }
+
   /**
    * Acts as if the leader had been asked and had not answered. If it lives after all, it and the
    * followers that still hear it refuse the trial vote, and its next append puts things back.

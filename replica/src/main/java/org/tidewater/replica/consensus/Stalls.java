@@ -2,8 +2,8 @@ package org.tidewater.replica.consensus;
 
 /**
  * How long a host has lately been unable to answer, through long turns, collector pauses or a full
- * processor. Replicas wait that much longer for each other. One stall may be a fault, and changes
- * nothing; further ones lengthen the wait, which falls back once they stop.
+ * processor. Replicas wait that much longer for each other. A few stalls may be a fault or its
+ * wake, and change nothing. Those that go on lengthen the wait, which falls back once they stop.
  */
 public final class Stalls {
   /** The wait on a host that never stalls. */
@@ -24,31 +24,73 @@ public final class Stalls {
   private static final int MOST_PATIENCE_IN_A_FLOOD_MILLIS = 1_100;
   private static final int FAILURE_IN_A_FLOOD_MILLIS = 2_000;
 
+  /** A shorter flood may be a failover's backlog, and a shorter run of stalls a cold start. */
+  private static final int LASTING_MILLIS = 2_000;
+
+  /** A run of floods or stalls, with none longer than {@code gapMillis} after the last. */
+  private static final class Run {
+    private final int gapMillis;
+    private long firstMillis;
+    private long lastMillis = Long.MIN_VALUE / 2;
+
+    Run(int gapMillis) {
+      this.gapMillis = gapMillis;
+    }
+
+    void note(long nowMillis) {
+      firstMillis = isOn(nowMillis) ? firstMillis : nowMillis;
+      lastMillis = nowMillis;
+    }
+
+    boolean isOn(long nowMillis) {
+      return nowMillis - lastMillis <= gapMillis;
+    }
+
+    boolean hasLasted() {
+      return lastMillis - firstMillis >= LASTING_MILLIS;
+    }
+  }
+
+  private final Run flood = new Run(MOST_PATIENCE_IN_A_FLOOD_MILLIS + 100);
+  private final Run stalls = new Run(3_500);
   private long floodUntilMillis = Long.MIN_VALUE;
   private long longestMillis;
   private long notedMillis;
 
-  /** The host has had nearly all the work that it can do. */
+  /** The wait while a flood is on, however young it is. */
+  private long floodMillis;
+
+  /**
+   * The host has had nearly all the work that it can do. The wait is longer at once, but outlasts
+   * only a flood that has lasted.
+   */
   public void noteFlood(long nowMillis) {
-    floodUntilMillis = nowMillis + HOLD_MILLIS;
-    if (remembered(nowMillis) <= MOST_PATIENCE_MILLIS) {
-      longestMillis = MOST_PATIENCE_MILLIS;
-      notedMillis = nowMillis;
+    floodMillis = flood.isOn(nowMillis) ? floodMillis : MOST_PATIENCE_MILLIS;
+    flood.note(nowMillis);
+    if (flood.hasLasted()) {
+      floodUntilMillis = nowMillis + HOLD_MILLIS;
+      if (remembered(nowMillis) <= MOST_PATIENCE_MILLIS) {
+        longestMillis = MOST_PATIENCE_MILLIS;
+        notedMillis = nowMillis;
+      }
     }
   }
 
   boolean isFlooded(long nowMillis) {
-    return nowMillis < floodUntilMillis;
+    return flood.isOn(nowMillis) || nowMillis < floodUntilMillis;
   }
 
   public void note(long stallMillis, long nowMillis) {
-    boolean inFlood = isFlooded(nowMillis);
-    int mostMillis = inFlood ? MOST_PATIENCE_IN_A_FLOOD_MILLIS : MOST_PATIENCE_MILLIS;
-    int failureMillis = inFlood ? FAILURE_IN_A_FLOOD_MILLIS : FAILURE_MILLIS;
-    long remembered = remembered(nowMillis);
+    boolean inFlood = nowMillis < floodUntilMillis;
+    if (stallMillis <= LEAST_PATIENCE_MILLIS
+        || stallMillis > (inFlood ? FAILURE_IN_A_FLOOD_MILLIS : FAILURE_MILLIS)) {
+      return;
+    }
+    stalls.note(nowMillis);
+    floodMillis = Math.max(floodMillis, Math.min(stallMillis, MOST_PATIENCE_IN_A_FLOOD_MILLIS));
     long believed =
-        Math.min(stallMillis, Math.clamp(5 * remembered, LEAST_PATIENCE_MILLIS, mostMillis));
-    if (believed >= remembered && stallMillis <= failureMillis) {
+        Math.min(stallMillis, inFlood ? MOST_PATIENCE_IN_A_FLOOD_MILLIS : MOST_PATIENCE_MILLIS);
+    if (believed >= remembered(nowMillis) && (inFlood || stalls.hasLasted())) {
       longestMillis = believed;
       notedMillis = nowMillis;
     }
@@ -56,7 +98,8 @@ public final class Stalls {
 
   /** How long to wait for an answer, apart from its round trip. */
   public int patienceMillis(long nowMillis) {
-    return (int) Math.max(LEAST_PATIENCE_MILLIS, remembered(nowMillis));
+    long leastMillis = flood.isOn(nowMillis) ? floodMillis : LEAST_PATIENCE_MILLIS;
+    return (int) Math.max(leastMillis, remembered(nowMillis));
   }
 
   private long remembered(long nowMillis) {
