@@ -217,6 +217,8 @@ final class Story {
             null,
             null,
             null,
+            null,
+            null,
             null));
   }
 
