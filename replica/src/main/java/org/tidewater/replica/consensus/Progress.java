@@ -33,6 +33,9 @@ final class Progress {
   /** Whether the last append to it bore entries, so that more are likely. */
   boolean busy;
 
+  /** Until then its process has only just started, and would lead slowly. */
+  long coldUntilMillis;
+
   boolean hasClient;
   boolean assured;
 

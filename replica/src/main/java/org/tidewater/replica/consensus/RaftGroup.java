@@ -28,6 +28,9 @@ public final class RaftGroup {
   /** As long as a client's call can last. */
   private static final int CLIENT_MILLIS = 4_000;
 
+  /** For this long after its start, a replica's code has yet to be compiled. */
+  private static final int COLD_MILLIS = 15_000;
+
   private final RaftContext context;
   private final RaftLog log;
   private final Retention retention;
@@ -222,6 +225,7 @@ public final class RaftGroup {
     followerCommit.forget(peer);
     if (leading != null) {
       leading.follower(peer).forgetAnswers();
+      leading.follower(peer).coldUntilMillis = now() + COLD_MILLIS;
       leading.follower(peer).probeFrom(Math.min(itsLastIndex, log.lastIndex()) + 1);
       attend(peer);
     }

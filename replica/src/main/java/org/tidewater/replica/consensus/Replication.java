@@ -259,6 +259,11 @@ final class Replication {
         !context.sharesHost() || waitingSinceMillis <= nowMillis - SHARED_HANDICAP_MILLIS;
     for (int i = followers.size() - 1; i >= 0 && quick.spare; i--) {
       Progress slow = followers.get(i);
+      if (nowMillis < quick.coldUntilMillis
+          && slow.coldUntilMillis <= nowMillis
+          && slow.askedMillis > nowMillis - NEWS_MILLIS) {
+        continue; // The one that is counted on has the longer log, and so would be the next leader.
+      }
       if (!slow.spare && quick.isAheadOf(slow) && (anyMayYield || followers.indexOf(quick) < i)) {
         quick.spare = false;
         slow.spare = true;
