@@ -66,7 +66,7 @@ class FailoverTest {
     Rig rig = Rig.alone(3);
     Machine leader = rig.leader(Rig.CSD);
     List<Machine> followers = rig.followers(Rig.CSD);
-    long start = rig.nowMillis + 1_000;
+    long start = rig.nowMillis + 1_500;
     for (int millis = 0; millis < 3_000; millis += 20) {
       rig.run(20);
       leader.replica().submit(List.of(Orders.open("a")), _ -> {});
