@@ -1,7 +1,5 @@
 package org.tidewater.cli.local;
 
-import java.util.stream.IntStream;
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -59,15 +57,10 @@ public final class PracticeNetwork implements Practice {
               new Member(TRADERS.getFirst(), LedgerKind.INSTITUTION, CUSTODIAN, BANK),
               new Member(TRADERS.getLast(), LedgerKind.INSTITUTION, CUSTODIAN, RESERVE)));
   private static final int ROUNDS_OPEN = 20;
-
-  /** Before a failover, during it and after it. They are not given up for real work. */
-  private static final int ROUNDS_OF_A_DRILL = 3;
-
   private static final Settings SMALL =
       Settings.DEFAULT.withTuning(new Tuning(512 << 10, 4L << 20, 256, 1_000));
 
   private final AtomicReference<@Nullable Throwable> halt = new AtomicReference<>();
-  private final Map<Path, Node> nodes = new LinkedHashMap<>();
 
   @Override
   public void run(Path scratch, Course course) throws IOException {
@@ -83,14 +76,10 @@ public final class PracticeNetwork implements Practice {
         new Funding(TOPOLOGY, clients, _ -> {}).fund(PracticeTrades.holdingsOf(TRADERS));
         Introductions.exchange(clients, TRADERS);
         try (PracticeTrades trades = new PracticeTrades(clients, TRADERS)) {
-          int leader = clients.call(RESERVE, client -> client.status(false)).replica();
-          drill(trades, course, List.copyOf(nodes.keySet()).get(leader));
           trade(trades, course);
         }
       }
     } finally {
-      nodes.values().forEach(node -> open.push(node::close));
-      nodes.clear();
       for (Closeable part : open) {
         part.close();
       }
@@ -117,18 +106,8 @@ public final class PracticeNetwork implements Practice {
         .write(_ -> List.of(), () -> KeeperPlacement.placeLocally(folder, plan, ports.remove()));
     open.push(RunningKeeper.start(folder.keepers().getFirst().config(), halt::set)::close);
     for (Path config : folder.configFiles(plan)) {
-      nodes.put(config, Node.start(config, halt::set));
+      open.push(Node.start(config, halt::set)::close);
     }
-  }
-
-  /** A process that restarts under load only follows, until the next failure makes it lead. */
-  private void drill(PracticeTrades trades, Course course, Path leader) throws IOException {
-    Runnable some = () -> IntStream.range(0, ROUNDS_OF_A_DRILL).forEach(_ -> trades.round(course.trades()));
-    some.run();
-    requireNonNull(nodes.remove(leader)).close();
-    some.run();
-    nodes.put(leader, Node.start(leader, halt::set));
-    some.run();
   }
 
   private static void trade(PracticeTrades trades, Course course) throws IOException {
