@@ -88,3 +88,14 @@ From a leader's pause to the next commit, in the simulator (`FailoversInTurnTest
 | 60 ms | 490 to 700 | 4,400 |
 
 The [ladder](../docs/internals/protocol.md#the-ladder) has 3,000 ms for failovers. At 60 ms they also use what it keeps for slow hops and clocks.
+
+## The second failure
+
+With a fault every five seconds, each failover met the patience that the last had left: 330 to 690 ms. A failover's backlog counted as a flood, and a restarted process learnt from its own cold stalls.
+
+| Change | Why | Not chosen |
+|---|---|---|
+| A host that has been sending all the time, and is silent for 50 ms, has all its busy leaders doubted (`BusyPeers`) | In virtual time a lone busy leader is replaced in under 230 ms, against 300. Ledgers that share a host notice together | Doubting each group 50 ms after its last entry. Most groups of a large network commit less often, so nearly every entry would bring three more frames |
+| A flood lengthens the wait at once, but is remembered only if it lasts 2 s | An auction's first long pause must not cause elections, so the wait cannot begin late. It can end early | A fixed wait of 150 ms |
+| Stalls are learnt only once they have gone on for 2 s | A cold start's are over by then | |
+| A follower that has just restarted stays spare for 15 s, unless the other is 100 ms late | The follower that is counted on has the longer log, and so leads next. A cold one leads slowly | Having the cold one wait 40 ms before its first trial. Where all had just started, that broke `FailoverTest`'s limits |
