@@ -30,7 +30,7 @@ Three demands did more than the check of the answers:
 
 One demand was wrong: that only a struck ledger gets a new epoch. A ledger that came back within the hour on its parent's word is rebuilt again if that parent is lost, since both may have forgotten the same settlements.
 
-The first demand has one exception, for an open bug: [a root on old disks that lack no answer serves until a child gives it away](bugs/old-root-serves-beside-child-ahead.md). The simulated desks also found [a deadlock in the order of claims](bugs/claims-wait-for-each-other.md).
+The first demand has one exception: [a root on old disks serves until a child can show it a seal](root-seal.md#what-is-left). The simulated desks also found [a deadlock in the order of claims](bugs/claims-wait-for-each-other.md).
 
 ## The outside check
 
