@@ -1,7 +1,5 @@
 package org.tidewater.replica;
 
-import java.util.function.Consumer;
-import org.tidewater.replica.consensus.BusyPeers;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -15,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +23,7 @@ import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.answer.HostStats;
 import org.tidewater.replica.answer.LeaderFigures;
 import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.consensus.BusyPeers;
 import org.tidewater.replica.consensus.Stalls;
 import org.tidewater.replica.consensus.SteadyClock;
 import org.tidewater.replica.kept.BaseQuota;

@@ -21,7 +21,9 @@ final class SendQueue {
   /** Each answer waits for a beat and a bookmark, and what falls due meanwhile need not. */
   private static final int BATCHES_IN_FLIGHT = 16;
 
-  /** Of short batches, while a ledger puts sellers off. Long ones would lighten its load by waiting. */
+  /**
+   * Of short batches, while a ledger puts sellers off. Long ones would lighten its load by waiting.
+   */
   private static final int BATCHES_IN_AN_OVERLOAD = 2;
 
   private static final int LONG_BATCH = 250;
@@ -106,7 +108,8 @@ final class SendQueue {
   boolean canSend(long nowMillis) {
     int waiting = waiting();
     return waiting >= (nowMillis < gatherUntilMillis ? WORTH_SENDING : 1)
-        && inFlight < (waiting < LONG_BATCH && hasPutOff() ? BATCHES_IN_AN_OVERLOAD : BATCHES_IN_FLIGHT);
+        && inFlight
+            < (waiting < LONG_BATCH && hasPutOff() ? BATCHES_IN_AN_OVERLOAD : BATCHES_IN_FLIGHT);
   }
 
   private int waiting() {
