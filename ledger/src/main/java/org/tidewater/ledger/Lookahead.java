@@ -35,7 +35,6 @@ import org.tidewater.protocol.value.Tree;
 final class Lookahead {
   private final long nowMillis;
   private final Context context;
-  private final boolean isRoot;
   private final @Nullable VenueLookahead venue;
   private final @Nullable RecordLookahead securities;
   private final @Nullable RecordLookahead cash;
@@ -55,21 +54,21 @@ final class Lookahead {
     this.mostInputs = mostInputs;
     nowMillis = Math.max(timeMillis, context.nowMillis());
     Role role = context.config().role();
-    isRoot = role.isRoot();
+    boolean isRoot = role.isRoot();
     // An input names one record in each tree, and at a root both ends of a lock.
     int most = isRoot ? 2 * mostInputs : mostInputs;
     holdings = parts.book.lookahead(most);
     boxes = role.isIn(Tree.CASH) ? null : parts.counterparties.mailbox().lookahead(mostInputs);
     venue =
         isRoot
-            ? parts.trees.venue(role.isIn(Tree.CASH) ? Tree.CASH : Tree.SECURITIES).lookahead(most)
+            ? parts.trees.venue(role.isIn(Tree.CASH) ? Tree.CASH : Tree.SECURITIES).lookahead(holdings, mostInputs)
             : null;
     securities =
-        role.isIn(Tree.SECURITIES)
-            ? parts.trees.relay(Tree.SECURITIES).lookahead(holdings, venue, most)
+        role.isIn(Tree.SECURITIES) && !isRoot
+            ? parts.trees.relay(Tree.SECURITIES).lookahead(holdings, most)
             : null;
     cash =
-        role.isIn(Tree.CASH) ? parts.trees.relay(Tree.CASH).lookahead(holdings, venue, most) : null;
+        role.isIn(Tree.CASH) && !isRoot ? parts.trees.relay(Tree.CASH).lookahead(holdings, most) : null;
     parties = role == Role.INSTITUTION ? parts.parties.lookahead(holdings, most) : null;
   }
 
@@ -83,7 +82,7 @@ final class Lookahead {
 
     sum += securities == null ? 0 : securities.loadRows();
     sum += cash == null ? 0 : cash.loadRows();
-    sum += venue == null ? 0 : venue.run();
+    sum += venue == null ? 0 : venue.load();
     sum += holdings.loadNames();
 
     sum += securities == null ? 0 : securities.findHolders(parties);
@@ -140,6 +139,9 @@ final class Lookahead {
   }
 
   void note(Link sender, MessageView message) {
+    if (venue != null) {
+      venue.note(sender, message);
+    }
     RecordLookahead records = in(message.tree());
     if (records == null) {
       return;
@@ -160,26 +162,17 @@ final class Lookahead {
     }
   }
 
-  /** A trade's MATCHED has further to come than its CLAIM, so that is what decides it. */
   void note(Link sender, Message message) {
-    if (isRoot && message instanceof Message.Matched shares) {
-      decide(Tree.CASH, shares.attempt());
-    } else if (isRoot && message instanceof Message.Decided decided) {
-      decide(Tree.SECURITIES, decided.attempt());
-    } else if (message instanceof Message.Wanted buyer) {
-      receiver(Tree.CASH, buyer.hash(), READ);
-    } else if (boxes != null && message instanceof Message.Mail mail) {
+    if (boxes != null && message instanceof Message.Mail mail) {
       boxes.note(sender, mail);
+    } else if (venue != null) {
+      venue.note(message);
     }
   }
 
   private void lock(Link sender, MessageView lock, RecordLookahead records) {
     records.payment(lock.hash(), lock.cutoffMillis(), ADD);
     records.omnibus(sender, lock.asset());
-    if (venue != null) {
-      venue.noteLock(lock);
-      records.receiver(lock.hash(), READ);
-    }
   }
 
   /** A seller answers READY and LOCKED, which come down the cash tree, by locking its shares. */
@@ -188,11 +181,6 @@ final class Lookahead {
     if (message.tree() == Tree.CASH && securities != null) {
       securities.payment(message.hash(), message.cutoffMillis(), ADD);
     }
-  }
-
-  private void decide(Tree tree, Attempt attempt) {
-    payment(tree, attempt, POST);
-    receiver(tree, attempt.hash(), POST);
   }
 
   private void receiver(Tree tree, HashLock hash, RecordLookahead.Use use) {

@@ -31,6 +31,7 @@ import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
+import org.tidewater.ledger.book.HoldingLookahead;
 import org.tidewater.protocol.wire.ByteReader;
 
 /** C. It opens each attempt, and its log decides, once, whether that attempt settles. */
@@ -47,8 +48,7 @@ public final class CashVenue implements Venue {
   private final LongSupplier lagBelowMillis;
   private final Matcher matcher;
   private Hashes wanted;
-  private final Bids bids;
-  private final Decisions decisions = new Decisions();
+  private final Decisions decisions;
   private final Admission admission;
   private long nextWatermarkMillis;
 
@@ -58,10 +58,10 @@ public final class CashVenue implements Venue {
     this.relay = relay;
     this.down = relay.descent();
     this.toSecurities = toSecurities;
-    this.bids = new Bids(context.salt());
     this.wanted = new Hashes(context.salt());
     this.admission = new Admission(context, relay);
     this.matcher = new Matcher(context, relay, new Endings());
+    this.decisions = matcher.decisions();
     this.nextWatermarkMillis = toSecurities.isRemote() ? 0 : Timers.NEVER;
   }
 
@@ -74,7 +74,6 @@ public final class CashVenue implements Venue {
     @Override
     public void attemptEnded(OpenRecord record) {
       admission.attemptEnded(record);
-      decisions.end(record);
     }
   }
 
@@ -113,13 +112,10 @@ public final class CashVenue implements Venue {
 
   private void expect(HashLock hash, OpenRecord offer) {
     matcher.add(offer);
-    Bid bid = bids.find(hash);
-    if (bid != null && bid.stage() == Stage.WAITING) {
-      OpenRecord payment = matcher.payment(bid.attempt());
-      if (takesBid(offer, payment)) {
-        bids.remove(bid);
-        offerBid(offer, payment, bid.tag(), bid.proof(), bid.refundMillis());
-      }
+    OpenRecord bid = matcher.waiting(hash);
+    if (bid != null && decisions.at(bid).stage() == Stage.WAITING && takesBid(offer, bid)) {
+      Decision marks = matcher.stopWaiting(bid);
+      offerBid(offer, bid, marks.tag(), marks.proof(), marks.refundMillis());
     }
     if (offer.atVenue() == AtVenue.OFFERED && wanted.contains(hash)) {
       bothPresent(offer);
@@ -146,7 +142,7 @@ public final class CashVenue implements Venue {
     long nowMillis = context.nowMillis();
     long cutoffMillis = bid.cutoffMillis();
     if (cutoffMillis > context.ladder().cutoff(nowMillis, bid.deadline()).epochMillis()
-        || bids.find(bid.hash()) != null
+        || matcher.waiting(bid.hash()) != null
         || (seller != null && bidTakenBy(seller) != null)
         || !matcher.use(bid.hash(), cutoffMillis)) {
       down.refund(payment);
@@ -156,7 +152,7 @@ public final class CashVenue implements Venue {
     if (seller != null && takesBid(seller, payment)) {
       offerBid(seller, payment, bid.tag(), bid.proof(), refundMillis);
     } else {
-      bids.add(bid.attempt(), bid.tag(), refundMillis, Stage.WAITING).setProof(bid.proof());
+      matcher.keepWaiting(payment, Stage.WAITING, bid.tag(), bid.proof(), refundMillis);
     }
   }
 
@@ -173,7 +169,7 @@ public final class CashVenue implements Venue {
 
   private void offerBid(
       OpenRecord offer, OpenRecord payment, Tag tag, Proof proof, long refundMillis) {
-    decisions.begin(offer, tag, refundMillis).setProof(proof);
+    var _ = decisions.begin(offer, Stage.TAKEN, tag, proof, refundMillis);
     admission.opening(offer, attemptsCounted());
     matcher.pair(offer, payment, proof);
   }
@@ -238,7 +234,7 @@ public final class CashVenue implements Venue {
       if (matcher.use(attempt.hash(), millis)) {
         admission.opening(offer, attemptsCounted());
         matcher.bind(offer, attempt.cutoff());
-        var _ = decisions.begin(offer, Tag.NONE, millis);
+        var _ = decisions.begin(offer, Stage.TAKEN, Tag.NONE, Proof.NONE, millis);
         down.ready(offer, attempt);
         return;
       }
@@ -259,9 +255,10 @@ public final class CashVenue implements Venue {
   private void decline(OpenRecord match) {
     Decision bid = bidTakenBy(match);
     if (bid != null) {
-      var _ = bids.add(match.attempt(), bid.tag(), bid.refundMillis(), Stage.DECLINED);
+      OpenRecord payment = relay.records().paymentOf(match);
+      matcher.keepWaiting(payment, Stage.DECLINED, bid.tag(), Proof.NONE, bid.refundMillis());
       matcher.refundReceiver(match);
-      endBids();
+      matcher.endWaits();
     } else {
       matcher.refund(match);
     }
@@ -314,24 +311,16 @@ public final class CashVenue implements Venue {
             : null);
   }
 
-  private void endBids() {
-    long nowMillis = context.nowMillis();
-    for (Bid bid = bids.pollDue(nowMillis); bid != null; bid = bids.pollDue(nowMillis)) {
-      down.refund(matcher.payment(bid.attempt()));
-      bids.remove(bid);
-    }
-  }
-
   @Override
-  public VenueLookahead lookahead(int mostMessages) {
-    return new VenueLookahead(matcher, decisions, mostMessages);
+  public VenueLookahead lookahead(HoldingLookahead holdings, int mostMessages) {
+    return new VenueLookahead(relay, matcher, holdings, mostMessages);
   }
 
   @Override
   public void runTimers() {
     long nowMillis = context.nowMillis();
     int openBefore = matcher.openAttempts();
-    endBids();
+    matcher.endWaits();
     matcher.closeUpTo(nowMillis);
     matcher.expireOffers();
     admission.runTimers();
@@ -348,8 +337,7 @@ public final class CashVenue implements Venue {
 
   @Override
   public long nextTimerMillis() {
-    long latestMillis = bids.nextEndMillis(nextWatermarkMillis);
-    return Math.min(matcher.nextExpiryMillis(latestMillis), matcher.nextCutoffMillis(latestMillis));
+    return matcher.nextCutoffMillis(matcher.nextExpiryMillis(nextWatermarkMillis));
   }
 
   @Override
@@ -368,27 +356,31 @@ public final class CashVenue implements Venue {
 
   @Override
   public int openRecords() {
-    return matcher.openRecords() + wanted.size() + bids.size();
+    return matcher.openRecords() + wanted.size() + matcher.waitingLocks();
   }
 
   @Override
   public long heapBytes() {
-    return matcher.used().heapBytes()
+    return matcher.heapBytes()
         + (long) WANTED_BYTES * wanted.size()
-        + (long) Memory.RECORD_BYTES * (bids.size() + admission.entries())
-        + decisions.heapBytes();
+        + (long) Memory.RECORD_BYTES * admission.entries();
   }
 
   @Override
   public Frozen freeze(FrozenRecords records) {
-    var unsold = bids.freeze();
-    var sold = decisions.freeze(records);
+    Decisions frozen = decisions.freeze();
     return Frozen.inOrder(
         Frozen.copyOf(out -> out.writeLong(nextWatermarkMillis)),
         wanted.freeze(),
         admission.freeze(records),
         matcher.freeze(records),
-        out -> out.writeList(Stream.concat(unsold.get(), sold.get()).toList(), StoredTrade::write));
+        out ->
+            out.writeList(
+                Stream.of(records.oldestFirst(Matcher::isWaiting), Decisions.sellers(records))
+                    .flatMap(List::stream)
+                    .map(frozen::stored)
+                    .toList(),
+                StoredTrade::write));
   }
 
   @Override
@@ -401,7 +393,9 @@ public final class CashVenue implements Venue {
       if (trade.stage().hasSeller()) {
         decisions.restore(requireNonNull(relay.records().receiver(trade.attempt().hash())), trade);
       } else {
-        bids.restore(trade);
+        Proof proof = new Proof(trade.kept().word0());
+        OpenRecord bid = matcher.payment(trade.attempt());
+        matcher.keepWaiting(bid, trade.stage(), trade.tag(), proof, trade.refundMillis());
       }
     }
   }

@@ -13,10 +13,12 @@ import org.tidewater.ledger.table.Rows;
 import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
+import java.util.List;
 import org.tidewater.protocol.value.Tag;
 
 /**
- * What the cash root has towards deciding each trade whose seller has been sent READY or LOCKED.
+ * What a venue keeps beside a record: the marks of a lock that waits for its receiver, and at the
+ * cash root what it has towards deciding each trade whose seller has been sent READY or LOCKED.
  */
 final class Decisions {
   private static final int ROW_BYTES = 64;
@@ -34,13 +36,13 @@ final class Decisions {
   private static final Field MEMO_2 = SECRET.word(2);
   private static final int WIDTH = LAYOUT.words();
 
-  /** The seller's record points to it. */
+  /** The seller's record points to it, or the lock's while that has no seller. */
   static final class Decision extends Row {
     private Decision(Rows<Void> rows, int slot) {
       super(rows, slot, WIDTH);
     }
 
-    /** Of its bid. An attempt that began with READY has none. */
+    /** Of its lock. An attempt that began with READY has none. */
     Tag tag() {
       return new Tag(get(TAG));
     }
@@ -51,7 +53,7 @@ final class Decisions {
       return difference == get(PROOF) || difference == 0;
     }
 
-    /** When its bid is refunded, if the seller declines. */
+    /** When its lock is refunded, if no receiver takes it. */
     long refundMillis() {
       return get(REFUND);
     }
@@ -80,42 +82,65 @@ final class Decisions {
       set(MEMO_2, memo.word2());
     }
 
-    private Proof proof() {
+    Proof proof() {
       return new Proof(get(PROOF));
     }
 
-    void setProof(Proof proof) {
-      set(PROOF, proof.bits());
-    }
-
-    private void fill(Tag tag, long refundMillis) {
-      set(STAGE, Stage.TAKEN);
+    private void fill(Stage stage, Tag tag, Proof proof, long refundMillis) {
+      set(STAGE, stage);
       set(TAG, tag.bits());
+      set(PROOF, proof.bits());
       set(REFUND, refundMillis);
     }
 
-    private void restore(StoredTrade stored) {
-      set(STAGE, stored.stage());
-      set(SECRET, stored.kept());
+    void restoreTag(Tag tag) {
+      set(TAG, tag.bits());
+    }
+
+    private void set(Proof proof) {
+      set(PROOF, proof.bits());
+    }
+
+    private void keep(Secret words) {
+      set(SECRET, words);
+    }
+
+    private StoredTrade stored(OpenRecord record) {
+      Secret kept = stage().hasSeller() ? secret() : new Secret(get(PROOF), 0, 0, 0);
+      return new StoredTrade(record.attempt(), tag(), refundMillis(), stage(), kept);
     }
   }
 
-  private final Rows<Void> rows = new Rows<>(WIDTH);
+  private final Rows<Void> rows;
 
-  Decision begin(OpenRecord seller, Tag tag, long refundMillis) {
+  Decisions() {
+    this(new Rows<>(WIDTH));
+  }
+
+  private Decisions(Rows<Void> rows) {
+    this.rows = rows;
+  }
+
+  Decision begin(OpenRecord record, Stage stage, Tag tag, Proof proof, long refundMillis) {
     Decision decision = new Decision(rows, rows.add());
-    decision.fill(tag, refundMillis);
-    seller.setDecisionSlot(decision.slot());
+    decision.fill(stage, tag, proof, refundMillis);
+    record.setDecisionSlot(decision.slot());
     return decision;
   }
 
-  @Nullable Decision of(OpenRecord seller) {
-    return seller.decisionSlot() == Rows.NONE ? null : new Decision(rows, seller.decisionSlot());
+  @Nullable Decision of(OpenRecord record) {
+    return record.decisionSlot() == Rows.NONE ? null : at(record);
   }
 
-  void end(OpenRecord seller) {
-    if (seller.decisionSlot() != Rows.NONE) {
-      rows.remove(seller.decisionSlot());
+  /** Of a record that has one. */
+  Decision at(OpenRecord record) {
+    return new Decision(rows, record.decisionSlot());
+  }
+
+  void end(OpenRecord record) {
+    if (record.decisionSlot() != Rows.NONE) {
+      rows.remove(record.decisionSlot());
+      record.setDecisionSlot(Rows.NONE);
     }
   }
 
@@ -132,19 +157,17 @@ final class Decisions {
     return (long) ROW_BYTES * rows.size();
   }
 
-  Supplier<Stream<StoredTrade>> freeze(FrozenRecords records) {
-    Rows<Void> frozen = rows.freeze();
-    return () ->
-        sellers(records)
-            .map(seller -> {
-              Decision one = new Decision(frozen, seller.decisionSlot());
-              return new StoredTrade(
-                  seller.attempt(), one.tag(), one.refundMillis(), one.stage(), one.secret());
-            });
+  /** As they are now, for any one thread to read. */
+  Decisions freeze() {
+    return new Decisions(rows.freeze());
   }
 
-  private static Stream<OpenRecord> sellers(FrozenRecords records) {
-    return records.oldestFirst(record -> record.decisionSlot() != Rows.NONE).stream();
+  StoredTrade stored(OpenRecord record) {
+    return at(record).stored(record);
+  }
+
+  static List<OpenRecord> sellers(FrozenRecords records) {
+    return records.oldestFirst(record -> !record.isPayment() && record.decisionSlot() != Rows.NONE);
   }
 
   /** Version 4 had none, so they are stored apart. */
@@ -152,20 +175,15 @@ final class Decisions {
     return new Section(
         "bid-proofs",
         () -> {
-          Rows<Void> frozen = rows.freeze();
+          Decisions frozen = freeze();
           FrozenRecords all = records.get();
-          return out ->
-              sellers(all)
-                  .forEach(
-                      seller -> new Decision(frozen, seller.decisionSlot()).proof().write(out));
+          return out -> sellers(all).forEach(seller -> frozen.at(seller).proof().write(out));
         },
-        in ->
-            sellers(records.get())
-                .forEach(
-                    seller -> new Decision(rows, seller.decisionSlot()).setProof(Proof.read(in))));
+        in -> sellers(records.get()).forEach(seller -> at(seller).set(Proof.read(in))));
   }
 
   void restore(OpenRecord seller, StoredTrade stored) {
-    begin(seller, stored.tag(), stored.refundMillis()).restore(stored);
+    begin(seller, stored.stage(), stored.tag(), Proof.NONE, stored.refundMillis())
+        .keep(stored.kept());
   }
 }

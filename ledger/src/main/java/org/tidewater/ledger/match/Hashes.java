@@ -41,7 +41,7 @@ final class Hashes {
   }
 
   boolean contains(HashLock hash) {
-    return slotOf(hash, salt.of(hash, 0)) != Rows.NONE;
+    return rows.size() > 0 && slotOf(hash, salt.of(hash, 0)) != Rows.NONE;
   }
 
   /** Whether it is new. */

@@ -29,11 +29,12 @@ import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.ledger.match.Decisions.Decision;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
- * What both venues share: waiting EXPECTs, matched locks, and the attempts already used. An offer
- * and the match that it becomes are the relay's own record of the receiver.
+ * What both venues share: EXPECTs on offer, locks that wait for one, matched locks, and the attempts
+ * already used. Each is the relay's own record, and an offer's is also the match that it becomes.
  */
 final class Matcher {
   /** Hears of a receiver's record just before the relay does. */
@@ -51,14 +52,18 @@ final class Matcher {
   private final Listener listener;
 
   /** Of offers that are not bound, by this ledger's clock. */
-  private final Timers expiries = new Timers();
+  private final RecordTimers expiries;
 
   /** Of bound offers and of trades' matches, by the deciding clock. */
-  private final Timers cutoffs = new Timers();
+  private final RecordTimers cutoffs;
 
   /** Of transfers' matches. This venue alone decides one, so its own clock ends it too. */
-  private final Timers transferCutoffs = new Timers();
+  private final RecordTimers transferCutoffs;
 
+  /** Of locks that have no receiver, by this ledger's clock. */
+  private final RecordTimers waits;
+
+  private final Decisions decisions = new Decisions();
   private final TidyingPace expiring = new TidyingPace();
   private final UsedAttempts used;
 
@@ -67,6 +72,7 @@ final class Matcher {
 
   private final CheckedNumber openRecords = new CheckedNumber();
   private int openAttempts;
+  private int waitingLocks;
 
   Matcher(Context context, Relay relay, Listener listener) {
     this.context = context;
@@ -74,6 +80,27 @@ final class Matcher {
     this.records = relay.records();
     this.listener = listener;
     this.used = new UsedAttempts(context.salt());
+    this.expiries = new RecordTimers(records, this::expiryOf);
+    this.cutoffs = new RecordTimers(records, record -> cutoffOf(record, Kind.TRADE));
+    this.transferCutoffs = new RecordTimers(records, record -> cutoffOf(record, Kind.TRANSFER));
+    this.waits = new RecordTimers(records, this::endOfWait);
+  }
+
+  private long expiryOf(OpenRecord record) {
+    return record.atVenue() == AtVenue.OFFERED
+        ? context.ladder().expiryMillis(record.deadline())
+        : Timers.NEVER;
+  }
+
+  private long cutoffOf(OpenRecord record, Kind kind) {
+    boolean runs = record.kind() == kind && (record.isMatched() || record.atVenue() == AtVenue.BOUND);
+    return runs && (held.isEmpty() || !held.contains(record.attempt()))
+        ? record.cutoffMillis()
+        : Timers.NEVER;
+  }
+
+  private long endOfWait(OpenRecord record) {
+    return isWaiting(record) ? decisions.at(record).refundMillis() : Timers.NEVER;
   }
 
   @Nullable OpenRecord offer(HashLock hash) {
@@ -88,15 +115,14 @@ final class Matcher {
   /** Takes the EXPECT that the relay has just recorded. */
   void add(OpenRecord offer) {
     offer.setAtVenue(AtVenue.OFFERED);
-    expiries.set(offer.slot(), context.ladder().expiryMillis(offer.deadline()), offer.serial());
+    expiries.start(offer, expiryOf(offer));
     openRecords.add(1);
   }
 
   /** Rule 3: only a lock with this cut-off matches the offer, which now ends then. */
   void bind(OpenRecord offer, Cutoff cutoff) {
     offer.bind(cutoff);
-    expiries.clear(offer.slot());
-    cutoffs.set(offer.slot(), cutoff.epochMillis(), offer.serial());
+    cutoffs.start(offer, cutoff.epochMillis());
     openAttempts++;
   }
 
@@ -104,15 +130,13 @@ final class Matcher {
   void withdraw(OpenRecord offer) {
     if (isOffer(offer)) {
       endOffer(offer);
-      listener.attemptEnded(offer);
+      endAttempt(offer);
       down.gone(offer);
     }
   }
 
   private void endOffer(OpenRecord offer) {
-    boolean bound = offer.atVenue() == AtVenue.BOUND;
-    (bound ? cutoffs : expiries).clear(offer.slot());
-    openAttempts -= bound ? 1 : 0;
+    openAttempts -= offer.atVenue() == AtVenue.BOUND ? 1 : 0;
     openRecords.add(-1);
     listener.offerEnded(offer);
   }
@@ -122,9 +146,45 @@ final class Matcher {
     return used.add(hash, cutoffMillis);
   }
 
-  /** Only starts their loads. */
-  long touchTimers(int slot) {
-    return expiries.touch(slot) + cutoffs.touch(slot);
+  /** Keeps a lock that has no receiver until then. A hash must have no other. */
+  void keepWaiting(OpenRecord payment, Stage stage, Tag tag, Proof proof, long refundMillis) {
+    payment.setAtVenue(AtVenue.WAITING);
+    var _ = decisions.begin(payment, stage, tag, proof, refundMillis);
+    waits.start(payment, refundMillis);
+    waitingLocks++;
+  }
+
+  @Nullable OpenRecord waiting(HashLock hash) {
+    return waitingLocks == 0 ? null : records.waiting(hash);
+  }
+
+  static boolean isWaiting(OpenRecord record) {
+    return record.atVenue() == AtVenue.WAITING;
+  }
+
+  /** Returns its marks, which can be read until another record gets some. */
+  Decision stopWaiting(OpenRecord payment) {
+    Decision marks = decisions.at(payment);
+    decisions.end(payment);
+    payment.setAtVenue(AtVenue.ABSENT);
+    waitingLocks--;
+    return marks;
+  }
+
+  /** Refunds the locks that have waited their time. */
+  void endWaits() {
+    for (OpenRecord lock; (lock = waits.firstDue(context.nowMillis())) != null; ) {
+      var _ = stopWaiting(lock);
+      down.refund(lock);
+    }
+  }
+
+  int waitingLocks() {
+    return waitingLocks;
+  }
+
+  Decisions decisions() {
+    return decisions;
   }
 
   UsedAttempts used() {
@@ -162,13 +222,9 @@ final class Matcher {
 
   private void addMatch(OpenRecord record, OpenRecord payment) {
     record.match(payment);
-    cutoffsOf(record).set(record.slot(), payment.cutoffMillis(), record.serial());
+    (record.kind() == Kind.TRADE ? cutoffs : transferCutoffs).start(record, payment.cutoffMillis());
     openRecords.add(1);
     openAttempts += record.kind() == Kind.TRADE ? 1 : 0;
-  }
-
-  private Timers cutoffsOf(OpenRecord match) {
-    return match.kind() == Kind.TRADE ? cutoffs : transferCutoffs;
   }
 
   /** The incoming lock of an attempt that waits for the decision. */
@@ -190,7 +246,8 @@ final class Matcher {
   }
 
   void hold(Attempt attempt) {
-    if (match(attempt) != null) {
+    OpenRecord match = match(attempt);
+    if (match != null && match.kind() == Kind.TRADE) {
       held.add(attempt);
     }
   }
@@ -213,24 +270,28 @@ final class Matcher {
     if (!held.isEmpty()) {
       held.remove(match.attempt());
     }
-    cutoffsOf(match).clear(match.slot());
     openRecords.add(-1);
     openAttempts -= match.kind() == Kind.TRADE ? 1 : 0;
-    listener.attemptEnded(match);
+    endAttempt(match);
+  }
+
+  private void endAttempt(OpenRecord receiver) {
+    decisions.end(receiver);
+    listener.attemptEnded(receiver);
   }
 
   /** Ends, and forgets, every attempt whose cut-off the deciding clock has passed. */
   void closeUpTo(long decidingMillis) {
-    while (cutoffs.isDue(decidingMillis)) {
-      OpenRecord record = records.at(cutoffs.poll());
+    for (OpenRecord record; (record = cutoffs.firstDue(decidingMillis)) != null; ) {
       if (isOffer(record)) {
         withdraw(record);
-      } else if (!held.contains(record.attempt())) {
+      } else {
         refund(record);
       }
     }
-    while (transferCutoffs.isDue(Math.max(decidingMillis, context.nowMillis()))) {
-      refund(records.at(transferCutoffs.poll()));
+    long laterMillis = Math.max(decidingMillis, context.nowMillis());
+    for (OpenRecord match; (match = transferCutoffs.firstDue(laterMillis)) != null; ) {
+      refund(match);
     }
     // Transfers go on while the watermark stands still, and the relay admits no lock this old.
     used.forgetUpTo(
@@ -239,8 +300,9 @@ final class Matcher {
 
   /** An EXPECT holds nothing, so any clock may end it, and at leisure. */
   void expireOffers() {
-    while (expiries.isDue(context.nowMillis()) && expiring.step(context.nowMillis())) {
-      withdraw(records.at(expiries.poll()));
+    long nowMillis = context.nowMillis();
+    for (OpenRecord offer; (offer = expiries.firstDue(nowMillis)) != null && expiring.step(nowMillis); ) {
+      withdraw(offer);
     }
   }
 
@@ -252,12 +314,16 @@ final class Matcher {
   long nextExpiryMillis(long latestMillis) {
     return Math.min(
         expiring.nextMillis(expiries.nextMillis(latestMillis)),
-        transferCutoffs.nextMillis(latestMillis));
+        transferCutoffs.nextMillis(waits.nextMillis(latestMillis)));
   }
 
   /** Trades between READY, or a bid's LOCKED, and their outcome. */
   int openAttempts() {
     return openAttempts;
+  }
+
+  long heapBytes() {
+    return used.heapBytes() + decisions.heapBytes();
   }
 
   int openRecords() {

@@ -23,6 +23,8 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
+import org.tidewater.ledger.book.HoldingLookahead;
+import org.tidewater.ledger.match.Decisions.Decision;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
@@ -30,12 +32,14 @@ import org.tidewater.protocol.wire.ByteReader;
  * root's word and refunds it on its watermark, never on its own clock. A transfer it decides alone.
  */
 public final class SecuritiesVenue implements Venue {
+  /** With more records than this, finding the very first timer costs more than waking early. */
+  private static final int CROWD = 1_024;
+
   private final Context context;
   private final Relay relay;
   private final Descent down;
   private final Bridge toCash;
   private final Matcher matcher;
-  private final EarlyLocks early = new EarlyLocks();
   private long watermarkMillis;
   private long freshUntilMillis;
 
@@ -83,12 +87,15 @@ public final class SecuritiesVenue implements Venue {
     if (isWanted(offer)) {
       toCash.send(new Message.Wanted(expect.hash()));
     }
-    EarlyLocks.Held waiting = early.take(expect.hash());
-    if (waiting != null && !expect.tag().isPresent()) {
-      // The bid that this lock answered has ended.
-      down.refund(matcher.payment(waiting.attempt()));
-    } else if (waiting != null) {
-      lock(matcher.payment(waiting.attempt()), expect.hash(), waiting.tag(), waiting.proof());
+    OpenRecord early = matcher.waiting(expect.hash());
+    if (early != null) {
+      Decision marks = matcher.stopWaiting(early);
+      if (expect.tag().isPresent()) {
+        lock(early, expect.hash(), marks.tag(), marks.proof());
+      } else {
+        // The bid that this lock answered has ended.
+        down.refund(early);
+      }
     }
   }
 
@@ -104,7 +111,9 @@ public final class SecuritiesVenue implements Venue {
                 payment.attempt(), offer.tag().xor(tag), down.memoOf(payment, offer)));
       }
       matcher.pair(offer, payment, proof);
-    } else if (offer != null || !waitsForBuyer(payment, tag, proof)) {
+    } else if (offer == null) {
+      waitForBuyer(payment, tag, proof);
+    } else {
       down.refund(payment);
     }
   }
@@ -114,15 +123,19 @@ public final class SecuritiesVenue implements Venue {
    * took together, even where nothing queues. So the lock waits a hop's margin. To wait longer
    * behind a queue kept locks whose buyers had been withdrawn, and slowed recovery from a stall.
    */
-  private boolean waitsForBuyer(OpenRecord lock, Tag tag, Proof proof) {
+  private void waitForBuyer(OpenRecord lock, Tag tag, Proof proof) {
     long lagMillis = context.ladder().hopMillis() / 2;
     long graceMillis =
         context.ladder().graceMillis(context.nowMillis(), lock.deadline(), lagMillis);
-    return graceMillis > 0
+    if (graceMillis > 0
         && toCash.isRemote()
         && lock.kind() == Kind.TRADE
         && isCurrent(lock)
-        && early.tryHold(lock.attempt(), tag, proof, context.nowMillis() + graceMillis);
+        && matcher.waiting(lock.hash()) == null) {
+      matcher.keepWaiting(lock, Stage.WAITING, tag, proof, context.nowMillis() + graceMillis);
+    } else {
+      down.refund(lock);
+    }
   }
 
   private void settle(
@@ -194,26 +207,25 @@ public final class SecuritiesVenue implements Venue {
   }
 
   @Override
-  public VenueLookahead lookahead(int mostMessages) {
-    return new VenueLookahead(matcher, null, mostMessages);
+  public VenueLookahead lookahead(HoldingLookahead holdings, int mostMessages) {
+    return new VenueLookahead(relay, matcher, holdings, mostMessages);
   }
 
   @Override
   public void runTimers() {
-    for (Attempt due = early.pollDue(context.nowMillis());
-        due != null;
-        due = early.pollDue(context.nowMillis())) {
-      down.refund(matcher.payment(due));
-    }
+    matcher.endWaits();
     matcher.expireOffers();
     matcher.closeUpTo(decidingMillis());
   }
 
   @Override
   public long nextTimerMillis() {
-    return Math.min(
-        Math.min(matcher.nextExpiryMillis(Agenda.NEVER), early.nextMillis()),
-        toCash.isRemote() ? Agenda.NEVER : matcher.nextCutoffMillis(Agenda.NEVER));
+    long latestMillis =
+        matcher.openRecords() > CROWD
+            ? context.nowMillis() + context.ladder().staleWatermarkMillis()
+            : Agenda.NEVER;
+    long expiryMillis = matcher.nextExpiryMillis(latestMillis);
+    return toCash.isRemote() ? expiryMillis : matcher.nextCutoffMillis(expiryMillis);
   }
 
   @Override
@@ -223,15 +235,22 @@ public final class SecuritiesVenue implements Venue {
 
   @Override
   public long heapBytes() {
-    return matcher.used().heapBytes() + (long) Memory.RECORD_BYTES * early.size();
+    return matcher.heapBytes();
   }
 
   @Override
   public Frozen freeze(FrozenRecords records) {
+    Decisions marks = matcher.decisions().freeze();
     return Frozen.inOrder(
         Frozen.copyOf(out -> out.writeLong(watermarkMillis).writeLong(freshUntilMillis)),
         matcher.freeze(records),
-        Frozen.copyOf(early::write));
+        out ->
+            out.writeList(
+                records.oldestFirst(Matcher::isWaiting),
+                (lock, _) -> {
+                  lock.attempt().write(out.writeLong(marks.at(lock).refundMillis()));
+                  marks.at(lock).proof().write(out);
+                }));
   }
 
   @Override
@@ -239,12 +258,30 @@ public final class SecuritiesVenue implements Venue {
     watermarkMillis = in.readLong();
     freshUntilMillis = in.readLong();
     matcher.restore(in);
-    early.restore(in);
+    for (int left = in.readCount(); left > 0; left--) {
+      long refundMillis = in.readLong();
+      OpenRecord lock = matcher.payment(Attempt.read(in));
+      matcher.keepWaiting(lock, Stage.WAITING, Tag.NONE, Proof.read(in), refundMillis);
+    }
   }
 
   @Override
   public List<Section> marks() {
-    return List.of(matcher.holds(), early.tags());
+    return List.of(matcher.holds(), new Section("early-tags", this::freezeTags, this::restoreTags));
+  }
+
+  /** Of the locks that wait. Version 4 had none, so they are stored apart. */
+  private Frozen freezeTags() {
+    Decisions marks = matcher.decisions().freeze();
+    FrozenRecords records = relay.records().freeze();
+    return out ->
+        records.oldestFirst(Matcher::isWaiting).forEach(lock -> marks.at(lock).tag().write(out));
+  }
+
+  private void restoreTags(ByteReader in) {
+    for (OpenRecord lock : relay.records().freeze().oldestFirst(Matcher::isWaiting)) {
+      matcher.decisions().at(lock).restoreTag(Tag.read(in));
+    }
   }
 
   @Override

@@ -2,7 +2,7 @@ package org.tidewater.ledger.match;
 
 /** Where a trade's attempt stands at the cash root. Stored by position. */
 enum Stage {
-  /** A bid of which no seller has been told. */
+  /** A lock of which no receiver has been told. */
   WAITING,
   /** The seller has been sent READY or LOCKED. It settles on both of the next two. */
   TAKEN,

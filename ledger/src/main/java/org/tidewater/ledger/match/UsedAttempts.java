@@ -124,11 +124,17 @@ final class UsedAttempts {
   private Second at(long endMillis) {
     Second second = find(endMillis);
     if (second == null) {
-      second = new Second(new Rows<>(Member.WIDTH), new Index());
+      second = new Second(new Rows<>(Member.WIDTH), new Index(expected(endMillis)));
       seconds.put(endMillis, second);
       earliestMillis = Math.min(earliestMillis, endMillis);
     }
     return second;
+  }
+
+  /** Growing an index at each step from nothing would cost as much as filling it. */
+  private int expected(long endMillis) {
+    Second before = seconds.get(endMillis - SECOND_MILLIS);
+    return before == null ? 0 : before.rows().size();
   }
 
   void forgetUpTo(long decidingMillis) {

@@ -9,6 +9,7 @@ import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageView;
 import org.tidewater.protocol.value.Attempt;
+import org.tidewater.ledger.book.HoldingLookahead;
 import org.tidewater.protocol.wire.ByteReader;
 
 /** The top of one tree: a root, or an institution for the trades inside it. */
@@ -19,7 +20,7 @@ public sealed interface Venue permits SecuritiesVenue, CashVenue {
   /** A message from the top of the other tree. */
   void fromOtherVenue(Message.Across message);
 
-  VenueLookahead lookahead(int mostMessages);
+  VenueLookahead lookahead(HoldingLookahead holdings, int mostMessages);
 
   /** Whether a trade is matched here, or about to be, and has no outcome. */
   boolean awaitsDecision();

@@ -1,48 +1,140 @@
 package org.tidewater.ledger.match;
 
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.relay.RecordLookahead;
-import org.tidewater.ledger.table.Digests;
+import org.tidewater.ledger.book.HoldingLookahead;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.relay.OpenRecord;
+import org.tidewater.ledger.relay.Records;
+import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.table.Index;
 import org.tidewater.ledger.table.Rows;
+import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageView;
+import org.tidewater.protocol.value.HashLock;
 
-/** Loads the used attempts and the decisions that some messages are about to need at a root. */
-public final class VenueLookahead implements RecordLookahead.Venue {
-  private final Matcher matcher;
+/** Loads what some messages are about to need at a root. One search finds both sides of a lock. */
+public final class VenueLookahead {
+  /** A receiver and its payer. */
+  private static final int SIDES = 2;
+
+  private final Relay relay;
+  private final Records records;
   private final UsedAttempts used;
-  private final @Nullable Decisions decisions;
-  private final Digests usedDigests;
-  private final Index[] usedSets;
+  private final Decisions decisions;
+  private final HoldingLookahead holdings;
 
-  VenueLookahead(Matcher matcher, @Nullable Decisions decisions, int mostMessages) {
-    this.matcher = matcher;
+  // Of each message.
+  private final long[] digests;
+  private final boolean[] settles;
+  private int messages;
+  private int newRecords;
+
+  // Of each LOCK.
+  private final long[] attempts;
+  private final @Nullable Index[] attemptSets;
+  private int locks;
+
+  // Of each record that they name.
+  private final int[] slots;
+  private final boolean[] isPosted;
+
+  VenueLookahead(Relay relay, Matcher matcher, HoldingLookahead holdings, int mostMessages) {
+    this.relay = relay;
+    this.records = relay.records();
     this.used = matcher.used();
-    this.decisions = decisions;
-    this.usedDigests = new Digests(mostMessages);
-    this.usedSets = new Index[mostMessages];
+    this.decisions = matcher.decisions();
+    this.holdings = holdings;
+    this.digests = new long[mostMessages];
+    this.settles = new boolean[mostMessages];
+    this.attempts = new long[mostMessages];
+    this.attemptSets = new Index[mostMessages];
+    this.slots = new int[SIDES * mostMessages];
+    this.isPosted = new boolean[SIDES * mostMessages];
   }
 
-  public void noteLock(MessageView lock) {
-    Index set = used.indexOf(lock.cutoffMillis());
-    if (set != null) {
-      usedSets[usedDigests.size()] = set;
-      usedDigests.add(used.digestOf(lock.hash(), lock.cutoffMillis()));
+  public void note(Link sender, MessageView message) {
+    note(message.hash(), false);
+    if (message.type() == MessageView.Type.EXPECT) {
+      newRecords++;
+    } else if (message.type() == MessageView.Type.LOCK) {
+      newRecords++;
+      attemptSets[locks] = used.indexOf(message.cutoffMillis());
+      attempts[locks++] = used.digestOf(message.hash(), message.cutoffMillis());
+      relay.noteOmnibus(sender.number(), message.asset(), holdings);
     }
   }
 
-  public long run() {
-    long sum = decisions == null ? 0 : decisions.touchFree(usedDigests.size());
-    for (int i = 0; i < usedDigests.size(); i++) {
-      sum += usedSets[i].touch(usedDigests.get(i));
+  /** A trade's MATCHED has further to come than its CLAIM, so that is what decides it. */
+  public void note(Message message) {
+    if (message instanceof Message.Matched shares) {
+      note(shares.attempt().hash(), true);
+    } else if (message instanceof Message.Decided decided) {
+      note(decided.attempt().hash(), true);
+    } else if (message instanceof Message.Wanted buyer) {
+      note(buyer.hash(), false);
     }
-    usedDigests.clear();
+  }
+
+  private void note(HashLock hash, boolean settlesIt) {
+    settles[messages] = settlesIt;
+    digests[messages++] = records.digestOf(hash);
+  }
+
+  /** Sums what it loads, and forgets the messages. Each step waits only for the one before. */
+  public long load() {
+    long sum = loadKeys();
+    int found = findRecords();
+    for (int i = 0; i < found; i++) {
+      sum += records.rows().touch(slots[i]);
+    }
+    sum += loadBesideRecords(found);
+    messages = 0;
+    newRecords = 0;
+    locks = 0;
     return sum;
   }
 
-  @Override
-  public long touch(int slot, int decisionSlot) {
-    return matcher.touchTimers(slot)
-        + (decisions == null || decisionSlot == Rows.NONE ? 0 : decisions.touch(decisionSlot));
+  private long loadKeys() {
+    long sum = 0;
+    for (int i = 0; i < messages; i++) {
+      sum += records.index().touch(digests[i]);
+    }
+    for (int i = 0; i < locks; i++) {
+      Index set = attemptSets[i];
+      sum += set == null ? 0 : set.touch(attempts[i]);
+    }
+    return sum + records.rows().touchFree(newRecords) + decisions.touchFree(locks);
+  }
+
+  private int findRecords() {
+    Index index = records.index();
+    int found = 0;
+    for (int i = 0; i < messages; i++) {
+      int at = index.first(digests[i]);
+      for (int side = 0; side < SIDES && at != Index.END; side++) {
+        isPosted[found] = settles[i];
+        slots[found++] = index.slot(at);
+        at = index.next(digests[i], at);
+      }
+    }
+    return found;
+  }
+
+  private long loadBesideRecords(int found) {
+    int decided = 0;
+    for (int i = 0; i < found; i++) {
+      OpenRecord record = records.at(slots[i]);
+      if (isPosted[i] && !record.isOwn()) {
+        relay.noteOmnibus(record.holderSlot(), record.asset(), holdings);
+      }
+      if (record.decisionSlot() != Rows.NONE) {
+        slots[decided++] = record.decisionSlot();
+      }
+    }
+    long sum = 0;
+    for (int i = 0; i < decided; i++) {
+      sum += decisions.touch(slots[i]);
+    }
+    return sum;
   }
 }

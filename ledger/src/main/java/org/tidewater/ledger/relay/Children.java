@@ -23,7 +23,11 @@ final class Children {
 
   /** Null if the neighbour is no child here. */
   @Nullable Child on(@Nullable Link link) {
-    return link != null && link.number() < byLink.length ? byLink[link.number()] : null;
+    return link == null ? null : find(link.number());
+  }
+
+  @Nullable Child find(int link) {
+    return link < byLink.length ? byLink[link] : null;
   }
 
   Child at(int slot) {

@@ -36,7 +36,9 @@ public final class OpenRecord extends Row {
     OFFERED,
     /** READY has bound the EXPECT to a cut-off. */
     BOUND,
-    MATCHED
+    MATCHED,
+    /** An outgoing lock that has no receiver, and is kept for a moment. */
+    WAITING
   }
 
   private static final AtVenue[] AT_VENUE = AtVenue.values();
@@ -51,7 +53,7 @@ public final class OpenRecord extends Row {
 
   private static final Field DEADLINE = LAYOUT.moment();
   private static final Field STATE = LAYOUT.bits(2);
-  private static final Field VENUE = LAYOUT.bits(2);
+  private static final Field VENUE = LAYOUT.bits(3);
   private static final Field KIND = LAYOUT.bits(1);
   private static final Field STEPS_UP = LAYOUT.bits(3);
   private static final Field ANSWERED = LAYOUT.flag();
@@ -164,7 +166,7 @@ public final class OpenRecord extends Row {
     }
   }
 
-  /** Where the cash venue keeps what it has towards a decision, or {@link Rows#NONE}. */
+  /** Where the venue keeps what it has towards a decision, or {@link Rows#NONE}. */
   public int decisionSlot() {
     return is(VENUE) ? (int) get(DECISION) - 1 : Rows.NONE;
   }
@@ -257,7 +259,7 @@ public final class OpenRecord extends Row {
     return Scope.ofByte((int) get(STEPS_UP));
   }
 
-  Asset asset() {
+  public Asset asset() {
     return new Asset(get(ASSET));
   }
 

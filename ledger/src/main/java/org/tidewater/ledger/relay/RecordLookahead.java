@@ -26,11 +26,6 @@ public final class RecordLookahead {
     void posted(int slot, Direction direction);
   }
 
-  /** Starts the loads of what a venue keeps beside a record. */
-  public interface Venue {
-    long touch(int slot, int decisionSlot);
-  }
-
   private final Records records;
   private final Children children;
   private final HoldingLookahead holdings;
@@ -38,11 +33,9 @@ public final class RecordLookahead {
   private final Use[] uses;
   private final int[] slots;
 
-  /** Of each record's child, and at a root of its decision. */
+  /** Of each record's child. */
   private final int[] childSlots;
 
-  private final int[] decisionSlots;
-  private final @Nullable Venue venue;
   private int size;
   private int added;
 
@@ -50,11 +43,8 @@ public final class RecordLookahead {
       Records records,
       Children children,
       HoldingLookahead holdings,
-      @Nullable Venue venue,
       int mostKeys) {
-    this.venue = venue;
     this.childSlots = new int[mostKeys];
-    this.decisionSlots = new int[venue == null ? 0 : mostKeys];
     this.records = records;
     this.children = children;
     this.holdings = holdings;
@@ -120,9 +110,6 @@ public final class RecordLookahead {
     for (int i = 0; i < held; i++) {
       sum += children.at(childSlots[i]).link.touch();
     }
-    for (int i = 0; venue != null && i < held; i++) {
-      sum += venue.touch(slots[i], decisionSlots[i]);
-    }
     size = 0;
     added = 0;
     return sum;
@@ -135,10 +122,6 @@ public final class RecordLookahead {
         holdings.note(children.at(record.holderSlot()).account, record.asset(), false);
       }
       childSlots[place] = record.holderSlot();
-      if (venue != null) {
-        slots[place] = record.slot();
-        decisionSlots[place] = record.decisionSlot();
-      }
     } else if (owners != null && posts) {
       owners.posted(record.holderSlot(), record.direction());
     } else if (owners != null) {

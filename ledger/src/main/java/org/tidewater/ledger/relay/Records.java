@@ -61,6 +61,18 @@ public final class Records {
     return find(hash, RECEIVER);
   }
 
+  /** At a root, the lock under this hash that is {@link OpenRecord.AtVenue#WAITING}. */
+  public @Nullable OpenRecord waiting(HashLock hash) {
+    long digest = digestOf(hash);
+    for (int place = index.first(digest); place != Index.END; place = index.next(digest, place)) {
+      OpenRecord record = at(index.slot(place));
+      if (record.atVenue() == OpenRecord.AtVenue.WAITING && record.hasHash(hash)) {
+        return record;
+      }
+    }
+    return null;
+  }
+
   private @Nullable OpenRecord expect(HashLock hash) {
     OpenRecord record = receiver(hash);
     return record != null && !record.isLock() ? record : null;
@@ -108,15 +120,21 @@ public final class Records {
     return null;
   }
 
-  long digestOf(HashLock hash, long qualifier) {
-    return salt.of(hash, qualifier);
+  /** Of a receiver, and at a root of every record under that hash. */
+  public long digestOf(HashLock hash) {
+    return salt.of(hash, RECEIVER);
   }
 
-  Index index() {
+  /** A root keeps at most three records under a hash, so they can share a line of the cache. */
+  long digestOf(HashLock hash, long qualifier) {
+    return salt.of(hash, gate.isRoot() ? RECEIVER : qualifier);
+  }
+
+  public Index index() {
     return index;
   }
 
-  Rows<Void> rows() {
+  public Rows<Void> rows() {
     return rows;
   }
 

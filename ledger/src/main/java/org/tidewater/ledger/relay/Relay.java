@@ -27,6 +27,7 @@ import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.value.Via;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
@@ -186,9 +187,16 @@ public final class Relay {
     return children.at(record.holderSlot()).stake(record.leg());
   }
 
-  public RecordLookahead lookahead(
-      HoldingLookahead holdings, RecordLookahead.@Nullable Venue above, int mostKeys) {
-    return new RecordLookahead(records, children, holdings, above, mostKeys);
+  public RecordLookahead lookahead(HoldingLookahead holdings, int mostKeys) {
+    return new RecordLookahead(records, children, holdings, mostKeys);
+  }
+
+  /** Of the neighbour on the link with this number, if that is a child. */
+  public void noteOmnibus(int link, Asset asset, HoldingLookahead holdings) {
+    Child child = children.find(link);
+    if (child != null) {
+      holdings.note(child.account, asset, false);
+    }
   }
 
   /** For this ledger's own venue, and for listing. */

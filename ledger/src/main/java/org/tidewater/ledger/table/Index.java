@@ -17,9 +17,18 @@ public final class Index {
   private static final long FREE = 0;
 
   /** With linear probing. Each is a tag, a parity bit, and a slot plus one. */
-  private long[] entries = new long[FEWEST];
+  private long[] entries;
 
   private int size;
+
+  public Index() {
+    this(0);
+  }
+
+  /** With room for about so many keys. */
+  public Index(int expected) {
+    entries = new long[Math.max(FEWEST, 4 * Integer.highestOneBit(expected))];
+  }
 
   public int first(long digest) {
     return seek(digest, home(digest));

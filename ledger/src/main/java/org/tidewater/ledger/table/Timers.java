@@ -51,6 +51,13 @@ public final class Timers {
     }
   }
 
+  /** The same, unless its timer is earlier already. */
+  public void lower(int slot, long dueMillis, long rank) {
+    if (2 * slot >= levels[0].length || isBefore(dueMillis, rank, levels[0], slot)) {
+      set(slot, dueMillis, rank);
+    }
+  }
+
   /** Only starts a load, as {@link Index#touch} does. */
   public long touch(int slot) {
     return 2 * slot < levels[0].length ? levels[0][2 * slot] : 0;
