@@ -110,11 +110,13 @@ public final class VenueLookahead {
     Index index = records.index();
     int found = 0;
     for (int i = 0; i < messages; i++) {
-      int at = index.first(digests[i]);
-      for (int side = 0; side < SIDES && at != Index.END; side++) {
-        isPosted[found] = settles[i];
-        slots[found++] = index.slot(at);
-        at = index.next(digests[i], at);
+      slots[found] = index.guess(digests[i]);
+      isPosted[found] = settles[i];
+      found += slots[found] == Rows.NONE ? 0 : 1;
+      if (settles[i]) {
+        slots[found] = index.guess(Records.ofPayers(digests[i]));
+        isPosted[found] = true;
+        found += slots[found] == Rows.NONE ? 0 : 1;
       }
     }
     return found;

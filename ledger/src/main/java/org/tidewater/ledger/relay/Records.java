@@ -63,7 +63,7 @@ public final class Records {
 
   /** At a root, the lock under this hash that is {@link OpenRecord.AtVenue#WAITING}. */
   public @Nullable OpenRecord waiting(HashLock hash) {
-    long digest = digestOf(hash);
+    long digest = ofPayers(digestOf(hash));
     for (int place = index.first(digest); place != Index.END; place = index.next(digest, place)) {
       OpenRecord record = at(index.slot(place));
       if (record.atVenue() == OpenRecord.AtVenue.WAITING && record.hasHash(hash)) {
@@ -120,14 +120,23 @@ public final class Records {
     return null;
   }
 
-  /** Of a receiver, and at a root of every record under that hash. */
+  /** Of a receiver. */
   public long digestOf(HashLock hash) {
     return salt.of(hash, RECEIVER);
   }
 
-  /** A root keeps at most three records under a hash, so they can share a line of the cache. */
+  /**
+   * A root keeps at most two outgoing locks under a hash, so its index can have them beside their
+   * receiver, in one line of the cache.
+   */
+  public static long ofPayers(long receiversDigest) {
+    return receiversDigest ^ (1L << Integer.SIZE);
+  }
+
   long digestOf(HashLock hash, long qualifier) {
-    return salt.of(hash, gate.isRoot() ? RECEIVER : qualifier);
+    return qualifier != RECEIVER && gate.isRoot()
+        ? ofPayers(digestOf(hash))
+        : salt.of(hash, qualifier);
   }
 
   public Index index() {
