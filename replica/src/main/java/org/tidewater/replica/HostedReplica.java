@@ -101,7 +101,8 @@ final class HostedReplica {
             loop.outgoing().route(name(), self, name(), List.of(keeper.host())),
             keeper.sealer(),
             config.ledger().rules(),
-            loop.ports().randomness().stream("keeper/" + name()));
+            loop.ports().randomness().stream("keeper/" + name()),
+            loop.bases());
   }
 
   private void met(LedgerName child, LinkCarrier carrier) {
@@ -338,7 +339,7 @@ final class HostedReplica {
     due = Math.min(due, clients.dueMillis(nowMillis));
     countOwnDiskAfterSync();
     due = Math.min(due, member.endTurn(nowMillis));
-    return leading != null && due > nowMillis ? leading.work().onBeat(due, nowMillis) : due;
+    return leading != null && due > nowMillis ? leading.onBeat(due, nowMillis) : due;
   }
 
   private void countOwnDiskAfterSync() {

@@ -9,6 +9,7 @@ import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.OrderCodec;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
@@ -53,7 +54,7 @@ public record Amendments(
         return refuse(Refusal.REVISION_CONFLICT);
       }
       // One that claimed its legs after a rebuild has not seen its first version.
-      return PastRefusals.contentOf(order) == match.original() || match.original() == 0
+      return OrderCodec.contentOf(order) == match.original() || match.original() == 0
           ? new Result.Accepted(current, false)
           : new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
     } else if (match.isMatched()) {
@@ -87,9 +88,9 @@ public record Amendments(
     InstructionRow old = requireNonNull(table.find(request.client(), request.reference()));
     revocations.placeHolds(old);
     Order.Settle before = old.order();
-    int original = before.amendment() == 0 ? PastRefusals.contentOf(before) : old.original();
+    int original = before.amendment() == 0 ? OrderCodec.contentOf(before) : old.original();
     HoldState hold = order.held() ? old.hold().heldBy(sender) : old.hold();
-    Revision seen = requireNonNull(order.byName()).priorityRevision();
+    Revision seen = order.remarks().priorityRevision();
     boolean setsPriority = seen.equals(Revision.ANY) || seen.equals(old.priorityRevision());
     Inheritance inheritance =
         new Inheritance(
@@ -103,7 +104,7 @@ public record Amendments(
     departures.retire(old, false);
     driver.advance(old);
     return arrivals.startByName(
-        request,
+        request.with(order.amending(before)),
         needsApproval ? hold.awaitingApproval(sender) : hold,
         original,
         age,

@@ -3,10 +3,13 @@ package org.tidewater.server.http.read;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.BalancePage;
+import org.tidewater.api.json.KnownLeader;
 import org.tidewater.api.json.LedgerStatus;
 import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Wire;
@@ -170,5 +173,30 @@ public final class ReadEndpoints {
   public static void health(Request request, Reply reply) {
     ApiError trouble = request.caller().ledger().whyNotReady();
     HealthChecks.answer(trouble != null ? trouble : HealthChecks.whyHeapIsTooSmall(), reply);
+  }
+
+  public static void leader(Request request, Reply reply) {
+    long afterTerm = request.number("after_term", 0, Integer.MAX_VALUE, -1);
+    Replica replica = request.caller().replica();
+    Runnable answer =
+        () -> {
+          ReplicaStatus status = replica.status();
+          Integer leader = status.leader().isPresent() ? status.leader().getAsInt() : null;
+          reply.guard(() -> reply.ok(new KnownLeader(status.replica(), status.term(), leader)));
+        };
+    Runnable review =
+        () -> {
+          ReplicaStatus status = replica.status();
+          if (status.leader().isPresent() && status.term() > afterTerm) {
+            answer.run();
+          }
+        };
+    Future<?> timer = reply.loop().schedule(answer, Wire.LEADER_WAIT_SECONDS, TimeUnit.SECONDS);
+    Runnable leave = request.caller().ledger().watchLeader(review);
+    reply.whenReleased(() -> {
+      timer.cancel(false);
+      leave.run();
+    });
+    review.run();
   }
 }

@@ -1,0 +1,47 @@
+# Beats that follow the load
+
+**Decision: one controller for each host sets its beats, its tick and its bookmarks, from how full its processors are.**
+
+## The problem
+
+Fixed beats were wrong at both ends. At 5,000 trades a second `full` left half of a 32-core machine idle, while a trade waited about 290 ms, mostly for timers.
+At its ceiling about 12 cores went to commits, packets and syncs that do not grow with the rate.
+
+The bookmark also had a timing fault. Its timer was rounded to the host's beat, so it left just before that beat's entry, and covered only the one before.
+
+## The design
+
+`write.Tempo` turns one reading into a **stretch**: a quarter up to 55% busy, doubling with every 12 points, to at most 2. That is the curve that distant leaders [already followed](three-sites.md).
+
+| What follows it | How |
+|---|---|
+| The beats of a shared loop | 10 ms for hubs and 40 for leaves, times the stretch |
+| The tick | Above a stretch of 1, a loop that has just had packets sleeps for a tenth of a hub's beat |
+| The bookmark | Once in each leaf's beat, when 85% of the host's entries have lately been let go |
+| A distant leader's beat | As before |
+
+The reading is the greater of two shares: that of the processors which the process may use, and that in which the loop's own thread ran or waited to. It used to be the whole machine's, which is wrong under `taskset` or a quota.
+
+A leader with a host to itself and near followers keeps its fixed beat. Its machine is nearly always idle, so it would always hurry, and [2,001 such processes](waking-cold.md) must fit in 50 cores.
+
+**Privacy.** A parent must not see local work in the bookmarks. So they leave their fixed 50 ms only while neighbours' messages keep the ledger to the beat, and their phase comes only from entries that held such messages. The parent then sees the same beat in its link.
+
+## What each part gains
+
+86 ledgers by name at 1,000 a second, on four cores of a busy machine. The stretch was forced, and changed every 10 s within one run. The first round was cold, and is left out. Cores leave out the compilers.
+
+| Stretch | Nodes' cores | p50, ms |
+|---|---|---|
+| 1, with the old bookmark | 2.06; 1.89 | 304; 291 |
+| 1 | 2.13 | 284 |
+| 0.5 | 2.56; 2.46 | 247; 326 |
+| 0.3 | 2.66; 2.83 | 362; 306 |
+| 2, with no tick | 1.61; 1.67 | 478; 487 |
+| 2 | 1.56; 1.37 | 470; 457 |
+
+Short beats filled those cores and then made the wait longer, which is why they must follow the load. A stretch of 3 was dropped on paper: by the slope above, its p99 would be near a second with no queue at all.
+
+## The other pacers
+
+`SharedBeat` became `Tempo`, and `Pace` keeps only one ledger's own state. Three that were listed with them stay, since they answer other questions.
+`WorkBudget` bounds the work in flight, `RequestBacklog` bounds a queue's memory, and `Deferral` batches a follower's applying.
