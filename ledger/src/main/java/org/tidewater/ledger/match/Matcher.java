@@ -72,7 +72,7 @@ final class Matcher {
 
   private final CheckedNumber openRecords = new CheckedNumber();
   private int openAttempts;
-  private int waitingLocks;
+  private final CheckedNumber waitingLocks = new CheckedNumber();
 
   Matcher(Context context, Relay relay, Listener listener) {
     this.context = context;
@@ -151,11 +151,11 @@ final class Matcher {
     payment.setAtVenue(AtVenue.WAITING);
     var _ = decisions.begin(payment, stage, tag, proof, refundMillis);
     waits.start(payment, refundMillis);
-    waitingLocks++;
+    waitingLocks.add(1);
   }
 
   @Nullable OpenRecord waiting(HashLock hash) {
-    return waitingLocks == 0 ? null : records.waiting(hash);
+    return waitingLocks.isSet() ? records.waiting(hash) : null;
   }
 
   static boolean isWaiting(OpenRecord record) {
@@ -167,7 +167,7 @@ final class Matcher {
     Decision marks = decisions.at(payment);
     decisions.end(payment);
     payment.setAtVenue(AtVenue.ABSENT);
-    waitingLocks--;
+    waitingLocks.add(-1);
     return marks;
   }
 
@@ -180,7 +180,7 @@ final class Matcher {
   }
 
   int waitingLocks() {
-    return waitingLocks;
+    return waitingLocks.asInt();
   }
 
   Decisions decisions() {
