@@ -61,14 +61,19 @@ final class Lookahead {
     boxes = role.isIn(Tree.CASH) ? null : parts.counterparties.mailbox().lookahead(mostInputs);
     venue =
         isRoot
-            ? parts.trees.venue(role.isIn(Tree.CASH) ? Tree.CASH : Tree.SECURITIES).lookahead(holdings, mostInputs)
+            ? parts
+                .trees
+                .venue(role.isIn(Tree.CASH) ? Tree.CASH : Tree.SECURITIES)
+                .lookahead(holdings, mostInputs)
             : null;
     securities =
         role.isIn(Tree.SECURITIES) && !isRoot
             ? parts.trees.relay(Tree.SECURITIES).lookahead(holdings, most)
             : null;
     cash =
-        role.isIn(Tree.CASH) && !isRoot ? parts.trees.relay(Tree.CASH).lookahead(holdings, most) : null;
+        role.isIn(Tree.CASH) && !isRoot
+            ? parts.trees.relay(Tree.CASH).lookahead(holdings, most)
+            : null;
     parties = role == Role.INSTITUTION ? parts.parties.lookahead(holdings, most) : null;
   }
 

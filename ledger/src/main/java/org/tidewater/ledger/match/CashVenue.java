@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.HoldingLookahead;
 import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Memory;
@@ -31,7 +32,6 @@ import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
-import org.tidewater.ledger.book.HoldingLookahead;
 import org.tidewater.protocol.wire.ByteReader;
 
 /** C. It opens each attempt, and its log decides, once, whether that attempt settles. */

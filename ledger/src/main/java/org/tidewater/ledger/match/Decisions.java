@@ -1,7 +1,7 @@
 package org.tidewater.ledger.match;
 
+import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.relay.FrozenRecords;
 import org.tidewater.ledger.relay.OpenRecord;
@@ -13,7 +13,6 @@ import org.tidewater.ledger.table.Rows;
 import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
-import java.util.List;
 import org.tidewater.protocol.value.Tag;
 
 /**

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.TidyingPace;
+import org.tidewater.ledger.match.Decisions.Decision;
 import org.tidewater.ledger.relay.Descent;
 import org.tidewater.ledger.relay.FrozenRecords;
 import org.tidewater.ledger.relay.OpenRecord;
@@ -29,12 +30,12 @@ import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.ledger.match.Decisions.Decision;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
- * What both venues share: EXPECTs on offer, locks that wait for one, matched locks, and the attempts
- * already used. Each is the relay's own record, and an offer's is also the match that it becomes.
+ * What both venues share: EXPECTs on offer, locks that wait for one, matched locks, and the
+ * attempts already used. Each is the relay's own record, and an offer's is also the match that it
+ * becomes.
  */
 final class Matcher {
   /** Hears of a receiver's record just before the relay does. */
@@ -93,7 +94,8 @@ final class Matcher {
   }
 
   private long cutoffOf(OpenRecord record, Kind kind) {
-    boolean runs = record.kind() == kind && (record.isMatched() || record.atVenue() == AtVenue.BOUND);
+    boolean runs =
+        record.kind() == kind && (record.isMatched() || record.atVenue() == AtVenue.BOUND);
     return runs && (held.isEmpty() || !held.contains(record.attempt()))
         ? record.cutoffMillis()
         : Timers.NEVER;
@@ -301,7 +303,8 @@ final class Matcher {
   /** An EXPECT holds nothing, so any clock may end it, and at leisure. */
   void expireOffers() {
     long nowMillis = context.nowMillis();
-    for (OpenRecord offer; (offer = expiries.firstDue(nowMillis)) != null && expiring.step(nowMillis); ) {
+    for (OpenRecord offer;
+        (offer = expiries.firstDue(nowMillis)) != null && expiring.step(nowMillis); ) {
       withdraw(offer);
     }
   }

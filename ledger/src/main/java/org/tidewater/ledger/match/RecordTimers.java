@@ -9,8 +9,8 @@ import org.tidewater.ledger.table.Timers;
 
 /**
  * Timers whose times follow from the records themselves. Nearly every record ends long before its
- * time, so only a lower bound is kept for each group of slots, and a record that ends costs
- * nothing here. They fire by time and then by age, which is the same at every replica.
+ * time, so only a lower bound is kept for each group of slots, and a record that ends costs nothing
+ * here. They fire by time and then by age, which is the same at every replica.
  */
 final class RecordTimers {
   private static final int GROUP_BITS = 5;

@@ -3,10 +3,11 @@ package org.tidewater.ledger.match;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.HoldingLookahead;
 import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
-import org.tidewater.ledger.context.Memory;
+import org.tidewater.ledger.match.Decisions.Decision;
 import org.tidewater.ledger.relay.Descent;
 import org.tidewater.ledger.relay.FrozenRecords;
 import org.tidewater.ledger.relay.OpenRecord;
@@ -23,8 +24,6 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
-import org.tidewater.ledger.book.HoldingLookahead;
-import org.tidewater.ledger.match.Decisions.Decision;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**

@@ -2,6 +2,7 @@ package org.tidewater.ledger.match;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.tidewater.ledger.book.HoldingLookahead;
 import org.tidewater.ledger.relay.FrozenRecords;
 import org.tidewater.ledger.relay.OpenRecord;
 import org.tidewater.ledger.section.Section;
@@ -9,7 +10,6 @@ import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageView;
 import org.tidewater.protocol.value.Attempt;
-import org.tidewater.ledger.book.HoldingLookahead;
 import org.tidewater.protocol.wire.ByteReader;
 
 /** The top of one tree: a root, or an institution for the trades inside it. */

@@ -39,11 +39,7 @@ public final class RecordLookahead {
   private int size;
   private int added;
 
-  RecordLookahead(
-      Records records,
-      Children children,
-      HoldingLookahead holdings,
-      int mostKeys) {
+  RecordLookahead(Records records, Children children, HoldingLookahead holdings, int mostKeys) {
     this.childSlots = new int[mostKeys];
     this.records = records;
     this.children = children;

@@ -23,11 +23,11 @@ import org.tidewater.ledger.view.Exposure;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageView;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.value.Via;
-import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
