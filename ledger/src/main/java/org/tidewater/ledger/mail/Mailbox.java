@@ -2,6 +2,7 @@ package org.tidewater.ledger.mail;
 
 import static java.util.Objects.requireNonNull;
 
+import org.tidewater.protocol.value.Dialect;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -108,7 +109,7 @@ public final class Mailbox {
     if (boxes.find(address) != null) {
       return;
     }
-    if ((boxes.size() < room() || makeRoomFor(tenant)) && mayPassUp(tenant, BOXES_SHARE_OF_LINK)) {
+    if ((boxes.size() < room() || makeRoomFor(tenant)) && mayPassUp(tenant, BOXES_SHARE_OF_LINK, 1)) {
       boxes.add(address, tenant, label);
       passUp(new Message.Box(address));
     } else {
@@ -143,8 +144,21 @@ public final class Mailbox {
   private void post(Tenant tenant, Message.Note note) {
     if (parent == null) {
       deliver(note);
-    } else if (mayPassUp(tenant, NOTES_SHARE_OF_LINK)) {
-      parent.send(note);
+    } else if (mayPassUp(tenant, NOTES_SHARE_OF_LINK, weightOf(note))) {
+      pass(note, parent);
+    }
+  }
+
+  /** A wide note takes so many messages' memory. */
+  private static int weightOf(Message.Note note) {
+    return note.envelope().isWide() ? 2 : 1;
+  }
+
+  /** A route may have fallen since a wide note was written. Its sender then writes narrow ones. */
+  private void pass(Message.Note note, Link next) {
+    if (!note.envelope().isWide()
+        || context.levels().with(next.neighbour()) >= Dialect.THIRD_LEVEL) {
+      next.send(note);
     }
   }
 
@@ -190,7 +204,7 @@ public final class Mailbox {
 
   private void deliver(Message.Note note) {
     Box box = boxes.find(note.address());
-    if (box == null) {
+    if (box == null || (note.address().isDoor() && note.envelope().isWide())) {
       return;
     }
     Tenant tenant = tenantOf(box);
@@ -201,7 +215,7 @@ public final class Mailbox {
       return;
     }
     if (tenant.link != null) {
-      tenant.link.send(note);
+      pass(note, tenant.link);
     } else {
       context.later(() -> owner.received(label, note));
     }
@@ -263,9 +277,8 @@ public final class Mailbox {
   }
 
   /** This ledger's own mail is bounded by its counterparties' boxes. */
-  private boolean mayPassUp(Tenant tenant, int shareOfLink) {
-
-    if (parent == null || tenant.link == null || tenant.mayAddTo(parent, share(shareOfLink))) {
+  private boolean mayPassUp(Tenant tenant, int shareOfLink, int weight) {
+    if (parent == null || tenant.link == null || tenant.mayAddTo(parent, share(shareOfLink), weight)) {
       return true;
     }
     context.raise(Alarm.MAIL_FLOOD);

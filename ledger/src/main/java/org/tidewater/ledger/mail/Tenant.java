@@ -33,7 +33,7 @@ final class Tenant {
   }
 
   /** Counts a message for the parent. A burst lasts until the parent acknowledges its first. */
-  boolean mayAddTo(Link parent, int longestBurst) {
+  boolean mayAddTo(Link parent, int longestBurst, int weight) {
     if (parent.acknowledged() >= burstStart) {
       burstStart = parent.sent() + 1;
       burst = 0;
@@ -41,7 +41,7 @@ final class Tenant {
     if (burst >= longestBurst) {
       return false;
     }
-    burst++;
+    burst += weight;
     return true;
   }
 

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.matching;
 
+import org.tidewater.protocol.value.Dialect;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -103,7 +104,7 @@ final class Epochs {
                 .writeBytes(next.toByteArray())
                 .writeList(
                     putOff,
-                    (heard, to) -> to.writeInt(heard.pair).writeBytes(heard.note.toBytes())),
+                    (heard, to) -> to.writeInt(heard.pair).writeBytes(heard.note.toBytes(Dialect.THIRD_LEVEL))),
         in -> {
           current.or(BitSet.valueOf(in.readBytes()));
           next.or(BitSet.valueOf(in.readBytes()));

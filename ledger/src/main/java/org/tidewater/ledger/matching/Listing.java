@@ -433,7 +433,7 @@ final class Listing extends Row {
     set(OWED, owes ? get(OWED) | note.bit() : get(OWED) & ~note.bit());
   }
 
-  Note note(Owed owed, long expiredMillis) {
+  Note note(Owed owed, Expiries expiries) {
     return switch (owed) {
       case OFFER ->
           state() == State.MATCHED
@@ -442,9 +442,9 @@ final class Listing extends Row {
       case TAKE -> new Note.Take(hash(), offer(), agreed().deadline(), agreed().date(), mark());
       case CONFIRM -> new Note.Confirm(hash(), taker(), settling());
       case AGREE -> new Note.Answer(hash(), taker(), true, 0);
-      case RETRACT -> new Note.Answer(hash(), taker(), false, expiredMillis);
+      case RETRACT -> new Note.Answer(hash(), taker(), false, expiries.throughMillis(pair()));
       case CANCEL -> new Note.Cancel(hash());
-      case WITHDRAW -> new Note.Withdraw(offer(), expiredMillis);
+      case WITHDRAW -> new Note.Withdraw(offer(), expiries.throughMillis(pair()));
       case REPLACE -> new Note.Replace(offer(), taker());
       case RETURN -> new Note.Return(hash());
       case INVITE -> new Note.Invite(hash(), taker());

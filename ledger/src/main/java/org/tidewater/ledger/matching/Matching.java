@@ -106,8 +106,8 @@ public final class Matching {
         counterparties.backlogMillis() + MARGINS_TO_A_SECOND_LOOK * context.ladder().hopMillis();
     if (!own.isIssuer()
         && choices.patienceMillis(own.deadline(), own.listedMillis()) <= notesMillis
-        && to.queued() < Counterparty.BODIES_A_ROUND_TRIP) {
-      var _ = to.send(new Note.Hint(Note.NO_HASH, own.terms()).toBytes());
+        && to.queued() < to.bodiesARoundTrip()) {
+      var _ = to.send(new Note.Hint(Note.NO_HASH, own.terms()).toBytes(to.level()));
     }
   }
 

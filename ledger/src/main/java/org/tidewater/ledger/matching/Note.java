@@ -1,5 +1,6 @@
 package org.tidewater.ledger.matching;
 
+import org.tidewater.protocol.value.Dialect;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.seal.Mark;
@@ -65,12 +66,19 @@ sealed interface Note {
   /** As {@link Withdraw}, for an amended offer. {@code heir} starts its next hash. */
   record Replace(HashLock hash, long heir) implements Note {}
 
-  default byte[] toBytes() {
+  /** For a reader of that level. */
+  default byte[] toBytes(int level) {
     ByteWriter out = new ByteWriter(Counterparty.BODY_BYTES);
     hash().write(out);
     switch (this) {
       case Offer offer -> offer.terms().write(out.writeByte(1).writeVarint(offer.answers()));
       case Withdraw withdraw -> out.writeByte(2).writeVarint(withdraw.expiredMillis());
+      case Take take when level >= Dialect.THIRD_LEVEL -> {
+        // Shorter, so that one with a date still fits in one parcel.
+        take.ownOffer().write(out.writeByte(11));
+        take.date().write(out.writeVarint(take.deadline().epochMillis()));
+        out.writeVarint(take.mark().version()).writeVarint(take.mark().reference());
+      }
       case Take take -> {
         take.ownOffer().write(out.writeByte(3));
         take.deadline().write(out);
@@ -123,6 +131,13 @@ sealed interface Note {
       case 8 -> new Invite(hash, in.readVarint());
       case 9 -> new Hint(hash, MatchTerms.read(in));
       case 10 -> new Replace(hash, in.readLong());
+      case 11 ->
+          new Take(
+              hash,
+              HashLock.read(in),
+              new Deadline(in.readVarint()),
+              SettlementDate.read(in),
+              new Mark(in.readVarint(), in.readVarint()));
       default -> throw new MalformedException("no such note");
     };
   }

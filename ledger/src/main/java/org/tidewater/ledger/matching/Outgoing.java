@@ -124,7 +124,7 @@ final class Outgoing {
     for (Listing listing = next(pair); listing != null; listing = next(pair)) {
       Owed note = requireNonNull(listing.firstOwed());
       // With no card the note is lost. A next card begins an epoch, which says all again.
-      if (to.isLive() && !to.send(listing.note(note, expiries.throughMillis(pair)).toBytes())) {
+      if (to.isLive() && !to.send(listing.note(note, expiries).toBytes(to.level()))) {
         break;
       }
       drop(listing, note);
@@ -145,7 +145,7 @@ final class Outgoing {
       return offer;
     }
     // Like advice, they leave room in the channel for answers.
-    return counterparties.get(pair).queued() < Counterparty.BODIES_A_ROUND_TRIP ? withdrawn : null;
+    return mayAdvise(counterparties.get(pair)) ? withdrawn : null;
   }
 
   /** An offer that has the hash of a withdrawn one has its deadline too, and so never passes it. */
@@ -166,7 +166,7 @@ final class Outgoing {
 
   /** Advice never fills the channel, where answers would wait behind it. */
   private static boolean mayAdvise(Counterparty to) {
-    return to.queued() < Counterparty.BODIES_A_ROUND_TRIP;
+    return to.queued() < to.bodiesARoundTrip();
   }
 
   /** How long a new instruction's first note would wait. Each that is before it will send two. */

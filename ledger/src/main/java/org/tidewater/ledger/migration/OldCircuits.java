@@ -1,5 +1,6 @@
 package org.tidewater.ledger.migration;
 
+import org.tidewater.protocol.value.Dialect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -63,8 +64,14 @@ final class OldCircuits {
       key.pair().write(out);
       out.writeList(waiting.getOrDefault(number, List.of()), (body, _) -> out.writeBytes(body));
       out.writeBoolean(key.isDoorOpen())
-          .writeNullable(trunk.channel(), (channel, _) -> append(channel.stored(), out));
+          .writeNullable(trunk.channel(), (channel, _) -> copyChannel(channel, out));
     }
+  }
+
+  /** It has yet to hear that wide notes reach the other side. */
+  private static void copyChannel(OldContact.Channel channel, ByteWriter out) {
+    append(channel.stored(), out);
+    out.writeBoolean(false).writeLong(0);
   }
 
   private static void copyCircuits(ByteReader in, ByteWriter out, IntPredicate isLive) {
@@ -75,7 +82,11 @@ final class OldCircuits {
       boolean isInUse = in.readBoolean();
       Transcript copy = new Transcript(0, in, new ByteWriter().writeInt(number));
       copy.bytes(3 + 2 * Long.BYTES + 2 * Integer.BYTES).text();
-      copy.bytes(5 * Integer.BYTES + 2 * Long.BYTES).skip(Long.BYTES).list(copy::text);
+      // Its level was that of the counterparty's institution, which may be above its own.
+      copy.bytes(4 * Integer.BYTES + Long.BYTES)
+          .out()
+          .writeInt(Math.min(in.readInt(), Dialect.PRIVATE_LEVEL));
+      copy.bytes(Long.BYTES).zeros(1).skip(Long.BYTES).list(copy::text);
       if (isInUse && isLive.test(number)) {
         kept.add(copy.out());
       }

@@ -1,7 +1,6 @@
 package org.tidewater.ledger.pair;
 
-import static org.tidewater.ledger.pair.Letter.NO_BODY;
-
+import java.util.ArrayList;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -20,7 +19,7 @@ import org.tidewater.protocol.wire.MalformedException;
  * none calls at the other's door. The rules are those of model/mailbox.pml.
  */
 final class Channel {
-  private static final int MOST_UNACKNOWLEDGED = 1_024;
+  private static final int MOST_UNACKNOWLEDGED = 4_096;
 
   /** The boxes that a quiet institution is given. */
   private static final int FEWEST_BOXES = 4;
@@ -34,6 +33,17 @@ final class Channel {
   private static final int ANSWER_MILLIS = 700;
 
   private static final int SOON_MILLIS = 200;
+
+  /**
+   * After a few bodies in quick succession, the next wait so long, and share wide notes. That goes
+   * by the clock and not by entries, which would show how many ledgers they came from.
+   */
+  private static final int GATHER_MILLIS = Integer.getInteger("gap", 50);
+
+  private static final int SENT_AT_ONCE = Integer.getInteger("burst", 3);
+
+  /** Fewer go in narrow notes, which then take fewer bytes, unless boxes are short. */
+  private static final int FEWEST_FOR_WIDE = Integer.getInteger("few", 3);
 
   /** Between two calls that have nothing to say, when every channel must make one. */
   private static final int IDLE_CALL_MILLIS = 5;
@@ -50,9 +60,9 @@ final class Channel {
   private final Trunk trunk;
 
   /** Bodies that are not acknowledged: those that have gone, and those that wait for a box. */
-  private final Deque<byte[]> sent = new ArrayDeque<>(0);
+  private final Deque<Parcel> sent = new ArrayDeque<>(0);
 
-  private final Deque<byte[]> unsent = new ArrayDeque<>(0);
+  private final Deque<Parcel> unsent = new ArrayDeque<>(0);
 
   /** The other side's boxes, and this ledger's that it has been given, in order of use. */
   private final Addresses stock = new Addresses();
@@ -62,8 +72,13 @@ final class Channel {
   private int epoch;
   private int theirEpoch;
 
-  /** The one that the last note bore. */
+  /** The one that the last note bore, until a call or a silence puts that in doubt. */
   private int level = Dialect.FIRST_LEVEL;
+
+  private boolean takesWide;
+
+  /** When all that it has sent would have gone, at one turn in each {@link #GATHER_MILLIS}. */
+  private long turnsEndMillis;
 
   private int acknowledged;
   private int received;
@@ -114,6 +129,16 @@ final class Channel {
     return isCalling || errand == Errand.CALL;
   }
 
+  void send(Parcel parcel) {
+    if (backlog() == 0 && sent.size() < MOST_UNACKNOWLEDGED) {
+      unsent.add(parcel);
+    } else {
+      trunk.add(parcel);
+    }
+    post.queuedBodies++;
+    offer();
+  }
+
   /** It has one more body to send. */
   void offer() {
     if (stock.isEmpty() && granted.isEmpty()) {
@@ -126,7 +151,7 @@ final class Channel {
   private void takeParcel() {
     Parcel next = unsent.isEmpty() && sent.size() < MOST_UNACKNOWLEDGED ? trunk.poll() : null;
     if (next != null) {
-      unsent.add(next.toBody());
+      unsent.add(next);
     }
   }
 
@@ -140,13 +165,13 @@ final class Channel {
       usedUp(note.address());
     }
     try {
-      ByteReader text = post.ciphers.open(trunk.key.inward(), note);
-      if (text == null) {
+      Letter letter = Letter.open(post, trunk.key.inward(), note, isCall || !isByGcm());
+      if (letter == null) {
         post.context.raise(Alarm.NOTE_UNREADABLE);
       } else if (isCall) {
-        called(Letter.read(text));
+        called(letter);
       } else {
-        hear(Letter.read(text));
+        hear(letter);
       }
     } catch (MalformedException _) {
       post.context.raise(Alarm.NOTE_UNREADABLE);
@@ -166,12 +191,27 @@ final class Channel {
     shutGranted(KEPT_BOXES);
     stock.clear();
     takeBoxes(call);
+    doubtLevel();
     if (isFirst) {
       theirEpoch = call.from();
       level = call.level();
       answerMillis = post.context.nowMillis();
       take(call);
     }
+  }
+
+  /** The other side, or a hop, may have been rebuilt under 0.5.0. */
+  private void doubtLevel() {
+    level = Math.min(level, Dialect.PRIVATE_LEVEL);
+    takesWide = false;
+  }
+
+  private boolean isByGcm() {
+    return level >= Dialect.THIRD_LEVEL && post.speaksThirdLevel();
+  }
+
+  private boolean mayBeWide() {
+    return takesWide && post.takesWideNotes();
   }
 
   /** Boxes are used in order, so the notes for any before this one were lost. */
@@ -187,6 +227,7 @@ final class Channel {
   private void hear(Letter letter) {
     isCalling = false;
     level = letter.level();
+    takesWide = letter.takesWide();
     theirBacklog = letter.backlog();
     takeBoxes(letter);
     if (letter.kind() == Letter.Kind.ASK || letter.to() != epoch) {
@@ -236,7 +277,7 @@ final class Channel {
       return;
     }
     for (int left = more; left > 0; left--) {
-      trunks.acknowledged(trunk, Parcel.of((sent.isEmpty() ? unsent : sent).remove()));
+      trunks.acknowledged(trunk, (sent.isEmpty() ? unsent : sent).remove());
     }
     acknowledged += more;
     post.queuedBodies -= more;
@@ -248,9 +289,13 @@ final class Channel {
     if (answerMillis == Timers.NEVER) {
       answerMillis = ANSWER_MILLIS + post.within(ANSWER_MILLIS);
     }
-    if (letter.number() == (short) received) {
-      received++;
-      trunks.received(trunk, Parcel.of(letter.body()), new Parcel.Postmark(level, theirBacklog));
+    var postmark = new Parcel.Postmark(level, theirBacklog, mayBeWide());
+    short number = letter.number();
+    for (Parcel body : letter.bodies()) {
+      if (number++ == (short) received) {
+        received++;
+        trunks.received(trunk, body, postmark);
+      }
     }
   }
 
@@ -301,20 +346,33 @@ final class Channel {
     } else if (retryMillis <= nowMillis) {
       retry();
     }
-    Next next = next();
+    boolean hasTurn = turnMillis() <= nowMillis;
+    int sentBefore = sent.size();
+    Next next = next(hasTurn);
     for (;
         next != Next.NOTHING && post.spare.size() >= Math.min(boxesFor(next), FEWEST_BOXES);
-        next = next()) {
+        next = next(hasTurn)) {
       dispatch(next);
+    }
+    if (hasTurn && sent.size() > sentBefore) {
+      turnsEndMillis = Math.max(turnsEndMillis, nowMillis) + GATHER_MILLIS;
     }
     long lookMillis = isWaiting ? planRetry() : Timers.NEVER;
     // An answer that is overdue waits for a box, which a note or a refill brings.
     long dueMillis = Math.min(lookMillis, answerMillis > nowMillis ? answerMillis : Timers.NEVER);
+    if (!unsent.isEmpty() && turnMillis() > nowMillis) {
+      dueMillis = Math.min(dueMillis, turnMillis());
+    }
     if (next != Next.NOTHING) {
       post.spare.plan();
       dueMillis = Math.min(dueMillis, Math.max(nowMillis + 1, post.spare.dueMillis()));
     }
     wakeAt(dueMillis);
+  }
+
+  /** From when bodies may go in a note of their own. */
+  private long turnMillis() {
+    return mayBeWide() ? turnsEndMillis - (SENT_AT_ONCE - 1) * GATHER_MILLIS : 0;
   }
 
   /** Returns when to look again. A lag that has put the retry off may end at any moment. */
@@ -346,10 +404,11 @@ final class Channel {
   private void retry() {
     errand = wantsCall() || failures >= RETRIES_BEFORE_CALLING ? Errand.CALL : Errand.ASK;
     failures++;
+    takesWide = false;
     retryMillis = Timers.NEVER;
   }
 
-  private Next next() {
+  private Next next(boolean hasTurn) {
     if (errand == Errand.CALL) {
       return Next.CALL;
     } else if (stock.isEmpty()) {
@@ -357,14 +416,14 @@ final class Channel {
     } else if (errand != Errand.NONE) {
       return Next.ASK;
     } else if (!unsent.isEmpty() && theirEpoch != 0 && stock.size() > 1) {
-      return Next.BODY;
+      return hasTurn || answerMillis <= post.context.nowMillis() ? Next.BODY : Next.NOTHING;
     }
     // A body needs two boxes, and would never have them if each went on a grant as it came.
     // The answer that it owes ends the wait, if the other side is saving too.
     boolean isSaving =
         !unsent.isEmpty() && answerMillis != Timers.NEVER && granted.size() >= FEWEST_BOXES;
     return answerMillis <= post.context.nowMillis()
-            || (!isSaving && lacking() >= Math.min(wanted() / 2, Letter.boxesBeside(NO_BODY)))
+            || (!isSaving && lacking() >= Math.min(wanted() / 2, Letter.Form.NARROW.room() / Long.BYTES))
         ? Next.GRANT
         : Next.NOTHING;
   }
@@ -395,15 +454,31 @@ final class Channel {
       case ASK -> {
         errand = Errand.NONE;
         rewind();
-        write(Letter.Kind.ASK, boxesFor(note), NO_BODY);
+        write(Letter.Kind.ASK, narrow(), boxesFor(note), List.of());
       }
-      case BODY -> {
-        write(Letter.Kind.BODY, boxesFor(note), unsent.element());
-        sent.add(unsent.remove());
-        takeParcel();
-      }
-      case GRANT -> write(Letter.Kind.GRANT, boxesFor(note), NO_BODY);
+      case BODY -> writeBodies();
+      case GRANT -> write(Letter.Kind.GRANT, narrow(), boxesFor(note), List.of());
     }
+  }
+
+  private Letter.Form narrow() {
+    return isByGcm() ? Letter.Form.NARROW : Letter.Form.OLD;
+  }
+
+  private void writeBodies() {
+    boolean isWide = mayBeWide() && backlog() >= Math.min(FEWEST_FOR_WIDE, stock.size());
+    Letter.Form form = isWide ? Letter.Form.WIDE : narrow();
+    int room = form.room() - Long.BYTES * Math.min(lacking(), isWide ? FEWEST_BOXES : 1);
+    List<Parcel> bodies = new ArrayList<>(1);
+    do {
+      bodies.add(unsent.remove());
+      room -= bodies.getLast().bytes().length;
+      takeParcel();
+    } while (form != Letter.Form.OLD
+        && !unsent.isEmpty()
+        && unsent.element().bytes().length <= room);
+    write(Letter.Kind.BODY, form, lacking(), bodies);
+    sent.addAll(bodies);
   }
 
   /** A first call has a copy of the first body, which is sent again unless the answer counts it. */
@@ -413,11 +488,12 @@ final class Channel {
     shutGranted(KEPT_BOXES);
     stock.clear();
     rewind();
+    doubtLevel();
     Address door = post.ciphers.door(trunk.key.outward());
     if (theirEpoch == 0 && !unsent.isEmpty()) {
-      post(door, Letter.Kind.BODY, FEWEST_BOXES, unsent.element());
+      post(door, Letter.Kind.BODY, Letter.Form.OLD, FEWEST_BOXES, List.of(unsent.element()));
     } else {
-      post(door, Letter.Kind.ASK, FEWEST_BOXES, NO_BODY);
+      post(door, Letter.Kind.ASK, Letter.Form.OLD, FEWEST_BOXES, List.of());
     }
   }
 
@@ -427,14 +503,18 @@ final class Channel {
     }
   }
 
-  private void write(Letter.Kind kind, int boxCount, byte[] body) {
+  private void write(Letter.Kind kind, Letter.Form form, int boxCount, List<Parcel> bodies) {
     hasWritten = true;
-    post(stock.removeFirst(), kind, boxCount, body);
+    post(stock.removeFirst(), kind, form, boxCount, bodies);
   }
 
-  private void post(Address to, Letter.Kind kind, int boxCount, byte[] body) {
-    long[] boxes =
-        new long[Math.min(boxCount, Math.min(post.spare.size(), Letter.boxesBeside(body)))];
+  private void post(
+      Address to, Letter.Kind kind, Letter.Form form, int boxCount, List<Parcel> bodies) {
+    int room = form.room();
+    for (Parcel body : bodies) {
+      room -= body.bytes().length;
+    }
+    long[] boxes = new long[Math.min(boxCount, Math.min(post.spare.size(), room / Long.BYTES))];
     for (int i = 0; i < boxes.length; i++) {
       Address box = post.spare.take(trunk.label());
       granted.add(box);
@@ -442,25 +522,27 @@ final class Channel {
     }
     epoch = epoch == 0 ? drawEpoch() : epoch;
     answerMillis = Timers.NEVER;
-    int backlog = backlog() - (kind == Letter.Kind.BODY ? 1 : 0);
-    post.text.clear();
-    new Letter(
+    // A call's body is still among the unsent.
+    int waiting = backlog() - (to.isDoor() ? bodies.size() : 0);
+    int notes = mayBeWide() ? Math.ceilDiv(waiting, Letter.BODIES_A_WIDE_NOTE) : waiting;
+    Letter letter =
+        new Letter(
             kind,
             post.context.levels().ofNotes(),
+            form != Letter.Form.OLD && post.takesWideNotes(),
             epoch,
             theirEpoch,
             (short) received,
             (short) (acknowledged + sent.size()),
-            Math.min(backlog, Letter.MOST_BACKLOG),
+            Math.min(notes, Letter.MOST_BACKLOG),
             boxes,
-            body)
-        .write(post.text);
-    post.mailbox.post(post.ciphers.seal(trunk.key.outward(), to, post.text.view()));
+            bodies);
+    post.mailbox.post(letter.seal(post, trunk.key.outward(), to, form));
   }
 
   Frozen freeze() {
-    List<byte[]> gone = List.copyOf(sent);
-    List<byte[]> waiting = List.copyOf(unsent);
+    List<Parcel> gone = List.copyOf(sent);
+    List<Parcel> waiting = List.copyOf(unsent);
     return Frozen.inOrder(
         Frozen.copyOf(out -> {
           stock.write(out);
@@ -470,8 +552,9 @@ final class Channel {
           out.writeEnum(errand).writeBoolean(isCalling).writeBoolean(mustReach);
           out.writeLong(answerMillis).writeLong(retryMillis).writeLong(wakeMillis);
         }),
-        out -> out.writeList(gone, (body, _) -> out.writeBytes(body)),
-        out -> out.writeList(waiting, (body, _) -> out.writeBytes(body)));
+        out -> out.writeList(gone, Parcel::store),
+        out -> out.writeList(waiting, Parcel::store),
+        Frozen.copyOf(out -> out.writeBoolean(takesWide).writeLong(turnsEndMillis)));
   }
 
   void restore(ByteReader in) {
@@ -491,8 +574,10 @@ final class Channel {
     answerMillis = in.readLong();
     retryMillis = in.readLong();
     wakeAt(in.readLong());
-    sent.addAll(in.readList(ByteReader::readBytes));
-    unsent.addAll(in.readList(ByteReader::readBytes));
+    sent.addAll(in.readList(Parcel::restore));
+    unsent.addAll(in.readList(Parcel::restore));
+    takesWide = in.readBoolean();
+    turnsEndMillis = in.readLong();
     post.queuedBodies += queued();
   }
 }

@@ -1,5 +1,8 @@
 package org.tidewater.ledger.pair;
 
+import org.jspecify.annotations.Nullable;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Dialect;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -22,7 +25,16 @@ import org.tidewater.protocol.wire.MalformedException;
  * model/circuit.pml.
  */
 final class Circuit {
+  /** Or as many times that as a wide note has bodies. */
   private static final int MOST_QUEUED = 1_024;
+
+  /**
+   * Ends a body under the old cipher, and says that its sender speaks level 3. 0.5.0 takes it for
+   * padding. It makes the parcel as long as one under GCM, so a pair's first looks like its later.
+   */
+  private static final byte[] OFFERS_GCM = {0, 0x6c, (byte) 0xe3, 0x33};
+
+  private static final byte[] NO_PART = {};
   private static final int FIRST_CALL_MILLIS = 1_000;
   private static final int MOST_DOUBLINGS = 4;
   private static final int BACKLOG_LASTS_MILLIS = 2_000;
@@ -53,16 +65,20 @@ final class Circuit {
 
   private int sent;
   private int received;
-  private byte[] part = Letter.NO_BODY;
+  private byte[] part = NO_PART;
 
   /** Parcels that the other institution is not known to have, and those that it is. */
   private int onTheirWay;
 
   private int taken;
   private int theirBacklog;
+  private boolean isWide;
   private long heardMillis;
   private int failures;
   private long retryMillis = Timers.NEVER;
+
+  /** That of its last parcel, which saves a search. It is no part of the state. */
+  private Switchboard.@Nullable Route route;
 
   /** {@code timers} has one for each circuit, by its counterparty's number. */
   Circuit(Post post, Switchboard switchboard, Timers timers, int number) {
@@ -82,6 +98,11 @@ final class Circuit {
     return taken;
   }
 
+  int bodiesANote() {
+    return isWide ? Letter.BODIES_A_WIDE_NOTE : 1;
+  }
+
+  /** In notes. */
   int theirBacklog() {
     // The rest of it may have been for other circuits, so nothing need say that it has gone.
     return post.context.nowMillis() < heardMillis + BACKLOG_LASTS_MILLIS ? theirBacklog : 0;
@@ -96,7 +117,7 @@ final class Circuit {
 
   /** False if too many are waiting. */
   boolean send(byte[] body) {
-    if (queued() >= MOST_QUEUED) {
+    if (queued() >= MOST_QUEUED * bodiesANote()) {
       return false;
     }
     if (isCalling) {
@@ -111,28 +132,50 @@ final class Circuit {
   }
 
   private void write(byte[] body) {
-    int from = body.length > Parcel.TEXT_BYTES ? Parcel.TEXT_BYTES : 0;
-    if (from > 0) {
-      post(Parcel.Kind.PART, place(sent++), Arrays.copyOf(body, from));
+    boolean isByGcm = counterparty.level() >= Dialect.THIRD_LEVEL;
+    int room = isByGcm ? Parcel.TEXT_BYTES : Parcel.OLD_TEXT_BYTES;
+    byte[] rest = body;
+    if (body.length > room) {
+      post(Parcel.Kind.PART, place(sent++), Arrays.copyOf(body, room), isByGcm);
+      rest = Arrays.copyOfRange(body, room, body.length);
     }
-    post(Parcel.Kind.BODY, place(sent++), Arrays.copyOfRange(body, from, body.length));
+    if (!isByGcm && rest.length <= Parcel.TEXT_BYTES && post.speaksThirdLevel()) {
+      rest = Arrays.copyOf(rest, rest.length + Parcel.LONGER_BYTES);
+      System.arraycopy(OFFERS_GCM, 0, rest, rest.length - OFFERS_GCM.length, OFFERS_GCM.length);
+    }
+    post(Parcel.Kind.BODY, place(sent++), rest, isByGcm);
+    if (sent < 0) {
+      // A number that came round again would repeat a nonce.
+      post.context.later(this::lost);
+    }
+  }
+
+  private static boolean offersGcm(byte[] text) {
+    int from = text.length - OFFERS_GCM.length;
+    return from >= 0 && Arrays.equals(text, from, text.length, OFFERS_GCM, 0, OFFERS_GCM.length);
   }
 
   private Parcel.Place place(int number) {
-    return new Parcel.Place(call ^ answer, number);
+    return new Parcel.Place(call, answer, number);
   }
 
+  /** It has no number to be its nonce, and its reader may have been rebuilt under 0.5.0. */
   private void signal(Signal signal) {
     byte[] text = new ByteWriter().writeEnum(signal).writeLong(call).writeLong(answer).toArray();
-    post(Parcel.Kind.SIGNAL, Parcel.Place.ANY, text);
+    post(Parcel.Kind.SIGNAL, Parcel.Place.ANY, text, false);
   }
 
-  private void post(Parcel.Kind kind, Parcel.Place place, byte[] text) {
+  private void post(Parcel.Kind kind, Parcel.Place place, byte[] text, boolean isByGcm) {
     long pair = keys.currentPair();
+    long circuit = Parcel.circuitOf(pair, institution);
+    Secret key = counterparty.outwardKey();
+    route = route != null && route.isFor(circuit) ? route : switchboard.routeOf(circuit);
     onTheirWay++;
     switchboard.post(
-        Parcel.circuitOf(pair, institution),
-        Parcel.seal(post.ciphers, counterparty.outwardKey(), kind, pair, place, text));
+        route,
+        isByGcm
+            ? Parcel.seal(post, key, kind, pair, place, text)
+            : Parcel.sealAsOfOld(post, key, kind, pair, place, text));
   }
 
   /** Has the switchboard lead each pair of cards' parcels here. */
@@ -172,7 +215,8 @@ final class Circuit {
     dropUnsent();
     sent = 0;
     received = 0;
-    part = Letter.NO_BODY;
+    part = NO_PART;
+    counterparty.setLevel(Dialect.PRIVATE_LEVEL);
     post.tell(listener -> listener.restarted(counterparty));
   }
 
@@ -249,7 +293,7 @@ final class Circuit {
       return;
     }
     byte[] text =
-        parcel.open(post.ciphers, key.inward(), isSignal ? Parcel.Place.ANY : place(received));
+        parcel.open(post, key.inward(), isSignal ? Parcel.Place.ANY : place(received));
     hasReached = true;
     hasSpoken |= !isSignal;
     if (text == null) {
@@ -257,7 +301,13 @@ final class Circuit {
       return;
     }
     keys.use(key, false);
-    counterparty.setLevel(postmark.level());
+    if (parcel.kind() == Parcel.Kind.BODY) {
+      // The postmark has only the level of its institution's top ledger.
+      boolean isThird = post.speaksThirdLevel() && (parcel.isByGcm() || offersGcm(text));
+      counterparty.setLevel(
+          isThird ? Dialect.THIRD_LEVEL : Math.min(postmark.level(), Dialect.PRIVATE_LEVEL));
+    }
+    isWide = postmark.isWide();
     theirBacklog = postmark.backlog();
     heardMillis = post.context.nowMillis();
     try {
@@ -280,9 +330,9 @@ final class Circuit {
       part = text;
       return;
     }
-    byte[] body = Arrays.copyOf(part, 2 * Parcel.TEXT_BYTES);
+    byte[] body = Arrays.copyOf(part, 2 * Parcel.OLD_TEXT_BYTES);
     System.arraycopy(text, 0, body, part.length, text.length);
-    part = Letter.NO_BODY;
+    part = NO_PART;
     post.tell(listener -> listener.received(counterparty, new ByteReader(body)));
   }
 
@@ -337,7 +387,7 @@ final class Circuit {
               .writeInt(theirBacklog)
               .writeLong(heardMillis)
               .writeInt(failures);
-          out.writeInt(counterparty.level()).writeLong(retryMillis);
+          out.writeInt(counterparty.level()).writeLong(retryMillis).writeBoolean(isWide);
         }),
         out -> out.writeList(waiting, (body, _) -> out.writeBytes(body)));
   }
@@ -358,6 +408,7 @@ final class Circuit {
     failures = in.readInt();
     counterparty.setLevel(in.readInt());
     retryAt(in.readLong());
+    isWide = in.readBoolean();
     unsent.addAll(in.readList(ByteReader::readBytes));
     post.queuedBodies += unsent.size();
   }

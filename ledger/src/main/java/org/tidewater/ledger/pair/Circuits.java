@@ -154,7 +154,7 @@ final class Circuits implements Switchboard.Owner {
     } else if (contact.circuit != null && pairKey != null) {
       contact.circuit.receive(parcel, pairKey, postmark);
     } else if (!isReturn) {
-      switchboard.post(circuit, parcel.returned());
+      switchboard.post(switchboard.routeOf(circuit), parcel.returned());
     }
   }
 

@@ -24,7 +24,9 @@ import org.tidewater.protocol.value.Tag;
  * Contact}.
  */
 public final class Counterparty extends Row {
-  public static final int BODY_BYTES = Ciphers.TEXT_BYTES - 32;
+  public static final int BODY_BYTES = 2 * Parcel.TEXT_BYTES;
+
+  /** The least that {@link #bodiesARoundTrip} can be. */
   public static final int BODIES_A_ROUND_TRIP = Letter.MOST_BACKLOG;
 
   private static final RowLayout LAYOUT = new RowLayout();
@@ -108,7 +110,7 @@ public final class Counterparty extends Row {
     return getSecret(INWARD);
   }
 
-  /** The level that its last note bore. */
+  /** The level that its last body showed, in this session. */
   public int level() {
     return (int) get(LEVEL);
   }
@@ -137,8 +139,13 @@ public final class Counterparty extends Row {
   /** About how many bodies it has queued for this ledger. It has boxes for as many as wait. */
   public int theirQueue() {
     Circuit circuit = contact().circuit;
-    int backlog = circuit == null ? 0 : circuit.theirBacklog();
-    return 2 * backlog;
+    return circuit == null ? 0 : 2 * circuit.theirBacklog() * circuit.bodiesANote();
+  }
+
+  /** How many its channel carries in a round trip. */
+  public int bodiesARoundTrip() {
+    Circuit circuit = contact().circuit;
+    return BODIES_A_ROUND_TRIP * (circuit == null ? 1 : circuit.bodiesANote());
   }
 
   /** How many it has acknowledged in this epoch. The count wraps around. */

@@ -171,6 +171,9 @@ final class Keyring {
 
   /** The counterparty has written with this key. Only a call shows that it has no newer card. */
   void use(PairKey key, boolean isCall) {
+    if (keys.size() == 1 && knownGeneration == key.generation() && !usesOlderCard) {
+      return;
+    }
     Key newest = find(cards.getLast().generation(), key.generation());
     usesOlderCard = (usesOlderCard || isCall) && newest != null && !newest.pair.equals(key);
     knownGeneration = key.generation();

@@ -2,7 +2,6 @@ package org.tidewater.ledger.pair;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.value.CardKey;
@@ -12,8 +11,9 @@ import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
- * One body of a trunk: a kind, a pair's number, and a text under that pair's own seal. The seal is
- * a synthetic IV, as in {@link Ciphers}. Its tag is short, since only the two institutions see it.
+ * One body of a trunk: a kind, a pair's number, and a text under that pair's own seal. Under either
+ * cipher it is a heading, eight bytes of the tag, a length, and the rest. So an institution that
+ * runs 0.5.0 carries both.
  */
 @SuppressWarnings("ArrayRecordComponent") // It is never compared, and its array never changes.
 record Parcel(byte[] bytes) {
@@ -27,22 +27,35 @@ record Parcel(byte[] bytes) {
     RETURN
   }
 
-  /** Sealed, but not sent. So a parcel opens only for a reader that expects just this one. */
-  record Place(long session, int number) {
-    static final Place ANY = new Place(0, 0);
+  /**
+   * Sealed, but not sent. So a parcel opens only for a reader that expects just this one.
+   *
+   * @param call with {@code answer}, the two halves of a session
+   */
+  record Place(long call, long answer, int number) {
+    static final Place ANY = new Place(0, 0, 0);
   }
 
   /** What the {@link Letter} that brought it said of the other institution. */
-  record Postmark(int level, int backlog) {
-    static final Postmark NONE = new Postmark(0, 0);
+  record Postmark(int level, int backlog, boolean isWide) {
+    static final Postmark NONE = new Postmark(0, 0, false);
   }
 
-  private static final List<Kind> KINDS = List.of(Kind.values());
+  private static final Kind[] KINDS = Kind.values();
   private static final int PAIR_BITS = 46;
   private static final int TAG_AT = 6;
   private static final int LENGTH_AT = TAG_AT + Long.BYTES;
   private static final int TEXT_AT = LENGTH_AT + 1;
-  static final int TEXT_BYTES = Letter.PARCEL_BYTES - TEXT_AT;
+
+  /** In the length. 0.5.0 takes such a parcel for one of the greatest length. */
+  private static final int BY_GCM = 0x80;
+
+  static final int OLD_TEXT_BYTES = Letter.PARCEL_BYTES - TEXT_AT;
+
+  /** By how much the tag is longer than the old one. */
+  static final int LONGER_BYTES = Gcm.TAG_BYTES - Long.BYTES;
+
+  static final int TEXT_BYTES = OLD_TEXT_BYTES - LONGER_BYTES;
 
   /** The same at both ends. */
   static long pairOf(Address oneDoor, Address otherDoor) {
@@ -54,96 +67,107 @@ record Parcel(byte[] bytes) {
     return pair ^ otherInstitution.word0();
   }
 
-  static Parcel seal(Ciphers ciphers, Secret key, Kind kind, long pair, Place place, byte[] text) {
-    Parcel parcel = blank(kind, pair);
-
-    long tag = parcel.tag(ciphers, key, place, text);
-    ByteBuffer.wrap(parcel.bytes)
-        .putLong(TAG_AT, tag)
-        .put(LENGTH_AT, (byte) text.length)
-        .put(TEXT_AT, crypt(ciphers, key, tag, text));
-    return parcel;
+  /** Each session has a key of its own, so its numbers serve as nonces. */
+  static Parcel seal(Post post, Secret key, Kind kind, long pair, Place place, byte[] text) {
+    long heading = headingOf(kind, pair);
+    byte[] sealed = Arrays.copyOf(text, text.length + Gcm.TAG_BYTES);
+    post.gcm.seal(keyOf(post, key, place), heading, place.number(), sealed, 0, text.length);
+    int length = text.length + LONGER_BYTES;
+    return of(heading, ByteReader.longAt(sealed, length), BY_GCM, sealed, length);
   }
 
-  private static Parcel blank(Kind kind, long pair) {
-    byte[] bytes = new byte[Letter.PARCEL_BYTES];
-    ByteBuffer.wrap(bytes).putLong(((long) KINDS.indexOf(kind) << PAIR_BITS | pair) << Short.SIZE);
+  static Parcel sealAsOfOld(Post post, Secret key, Kind kind, long pair, Place place, byte[] text) {
+    long heading = headingOf(kind, pair);
+    long tag = post.oldCipher.parcelTag(key, heading, place, text);
+    return of(heading, tag, 0, post.oldCipher.cryptParcel(key, tag, text), text.length);
+  }
+
+  private static Secret keyOf(Post post, Secret pairKey, Place place) {
+    post.ciphers
+        .begin(pairKey, Ciphers.Purpose.SESSION_KEY)
+        .writeLong(place.call())
+        .writeLong(place.answer());
+    return post.ciphers.finish();
+  }
+
+  private static long headingOf(Kind kind, long pair) {
+    return (long) kind.ordinal() << PAIR_BITS | pair;
+  }
+
+  private static Parcel of(long heading, long tag, int flag, byte[] rest, int length) {
+    byte[] bytes = new byte[TEXT_AT + length];
+    ByteBuffer.wrap(bytes)
+        .putLong(0, heading << Short.SIZE)
+        .putLong(TAG_AT, tag)
+        .put(LENGTH_AT, (byte) (flag | length))
+        .put(TEXT_AT, rest, 0, length);
     return new Parcel(bytes);
   }
 
   Parcel returned() {
-    return blank(Kind.RETURN, pair());
+    return of(headingOf(Kind.RETURN, pair()), 0, 0, bytes, 0);
   }
 
   Kind kind() {
-    return KINDS.get((int) (heading() >>> PAIR_BITS));
+    return KINDS[(int) (heading() >>> PAIR_BITS)];
   }
 
   long pair() {
     return heading() & ((1L << PAIR_BITS) - 1);
   }
 
-  private int end() {
-    return Math.min(bytes.length, TEXT_AT + Byte.toUnsignedInt(bytes[LENGTH_AT]));
-  }
-
-  /** Without its padding, which leaves a note more room for boxes. */
-  byte[] toBody() {
-    return Arrays.copyOf(bytes, end());
-  }
-
-  static Parcel of(byte[] body) {
-    return new Parcel(Arrays.copyOf(body, Letter.PARCEL_BYTES));
-  }
-
   private long heading() {
-    return ByteBuffer.wrap(bytes).getLong() >>> Short.SIZE;
+    return ByteReader.longAt(bytes, 0) >>> Short.SIZE;
+  }
+
+  boolean isByGcm() {
+    return (bytes[LENGTH_AT] & BY_GCM) != 0;
   }
 
   /** Null unless it was sealed with this key, for this place. */
-  byte @Nullable [] open(Ciphers ciphers, Secret key, Place place) {
-    long tag = ByteBuffer.wrap(bytes).getLong(TAG_AT);
-    byte[] text = crypt(ciphers, key, tag, Arrays.copyOfRange(bytes, TEXT_AT, end()));
-    return tag(ciphers, key, place, text) == tag ? text : null;
+  byte @Nullable [] open(Post post, Secret key, Place place) {
+    int length = bytes.length - TEXT_AT;
+    if (isByGcm()) {
+      byte[] sealed = Arrays.copyOfRange(bytes, TEXT_AT, bytes.length + Long.BYTES);
+      System.arraycopy(bytes, TAG_AT, sealed, length, Long.BYTES);
+      return post.gcm.open(
+          keyOf(post, key, place), heading(), place.number(), sealed, 0, sealed.length);
+    }
+    long tag = ByteReader.longAt(bytes, TAG_AT);
+    byte[] text =
+        post.oldCipher.cryptParcel(key, tag, Arrays.copyOfRange(bytes, TEXT_AT, bytes.length));
+    return post.oldCipher.parcelTag(key, heading(), place, text) == tag ? text : null;
   }
 
-  private long tag(Ciphers ciphers, Secret key, Place place, byte[] text) {
-    ciphers
-        .begin(key, Ciphers.Purpose.PARCEL_TAG)
-        .writeLong(heading())
-        .writeLong(place.session())
-        .writeInt(place.number())
-        .writeRaw(text, 0, text.length);
-    return ciphers.finish().word0();
+  static Parcel read(ByteReader in) {
+    int length = in.peekByte(LENGTH_AT) & (BY_GCM - 1);
+    return new Parcel(in.readRaw(TEXT_AT + Math.min(length, OLD_TEXT_BYTES)));
   }
 
-  private static byte[] crypt(Ciphers ciphers, Secret key, long tag, byte[] text) {
-    ByteWriter stream = new ByteWriter(Envelope.BYTES);
-    while (stream.size() < text.length) {
-      ciphers.begin(key, Ciphers.Purpose.PARCEL_STREAM).writeLong(tag).writeByte(stream.size());
-      ciphers.finish().write(stream);
-    }
-    byte[] masked = Arrays.copyOf(stream.toArray(), text.length);
-    for (int at = 0; at < text.length; at++) {
-      masked[at] ^= text[at];
-    }
-    return masked;
+  /** 0.5.0 may have stored it with padding. */
+  static Parcel restore(ByteReader in) {
+    return read(new ByteReader(in.readBytes()));
+  }
+
+  void store(ByteWriter out) {
+    out.writeBytes(bytes);
   }
 
   /** For a link inside the institution. */
   Envelope wrap(Postmark postmark) {
     byte[] contents = Arrays.copyOf(bytes, Envelope.BYTES);
-    contents[bytes.length] = (byte) postmark.level();
-    contents[bytes.length + 1] = (byte) postmark.backlog();
+    contents[Letter.PARCEL_BYTES] = (byte) postmark.level();
+    contents[Letter.PARCEL_BYTES + 1] = (byte) postmark.backlog();
+    contents[Letter.PARCEL_BYTES + 2] = (byte) (postmark.isWide() ? 1 : 0);
     return new Envelope(contents);
   }
 
   static Parcel in(Envelope contents) {
-    return of(contents.toArray());
+    return read(new ByteReader(contents.toArray()));
   }
 
   static Postmark postmarkOn(Envelope contents) {
-    ByteReader in = new ByteReader(contents.toArray(), Letter.PARCEL_BYTES, 2);
-    return new Postmark(in.readByte(), in.readByte());
+    ByteReader in = new ByteReader(contents.toArray(), Letter.PARCEL_BYTES, 3);
+    return new Postmark(in.readByte(), in.readByte(), in.readByte() != 0);
   }
 }

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.pair;
 
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Dialect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,9 +28,10 @@ final class Post {
   final Mailbox mailbox;
   final InstitutionKey key;
   final Ciphers ciphers;
+  final Gcm gcm = new Gcm();
+  final OldCipher oldCipher;
   final Draws draws;
   final SpareBoxes spare;
-  final ByteWriter text = new ByteWriter(Ciphers.TEXT_BYTES);
   private final LongSupplier lagMillis;
 
   // By each counterparty's number less one.
@@ -46,6 +49,7 @@ final class Post {
     this.mailbox = mailbox;
     this.key = new InstitutionKey(context, mailbox.house());
     this.ciphers = new Ciphers(context.hasher());
+    this.oldCipher = new OldCipher(ciphers);
     this.draws = new Draws(ciphers);
     this.spare = new SpareBoxes(context, mailbox, draws);
   }
@@ -75,6 +79,15 @@ final class Post {
   /** What queues now add to the wait for an answer. */
   long backlogMillis() {
     return LAGS_A_ROUND_TRIP * lagMillis.getAsLong();
+  }
+
+  boolean speaksThirdLevel() {
+    return context.levels().ofNotes() >= Dialect.THIRD_LEVEL;
+  }
+
+  /** Whether every hop between here and the depository carries wide notes. */
+  boolean takesWideNotes() {
+    return context.levels().route(Tree.SECURITIES) >= Dialect.THIRD_LEVEL;
   }
 
   /** A moment after now, and up to so much later. */

@@ -33,7 +33,36 @@ final class Switchboard {
   }
 
   /** A fund's, or else this ledger's own for the counterparty with that number. */
-  private record Route(long circuit, CardKey institution, @Nullable LedgerName fund, int number) {}
+  final class Route {
+    private final long circuit;
+    private final CardKey institution;
+    private final @Nullable LedgerName fund;
+    private final int number;
+
+    // These save searches, and are no part of the state.
+    private @Nullable Trunk trunk;
+    private boolean isReplaced;
+
+    private Route(long circuit, CardKey institution, @Nullable LedgerName fund, int number) {
+      this.circuit = circuit;
+      this.institution = institution;
+      this.fund = fund;
+      this.number = number;
+    }
+
+    boolean isFor(long wanted) {
+      return circuit == wanted && !isReplaced;
+    }
+
+    boolean isFor(long wanted, Trunk on) {
+      return isFor(wanted) && on.equals(trunk());
+    }
+
+    private @Nullable Trunk trunk() {
+      trunk = trunk == null ? trunks.to(institution) : trunk;
+      return trunk;
+    }
+  }
 
   private static final int ROUTE_BYTES = 192;
   private static final int SHARE_OF_MEMORY = 8;
@@ -80,32 +109,40 @@ final class Switchboard {
   }
 
   private void add(Route route) {
-    if (routes.put(route.circuit(), route) == null) {
-      circuitsTo.computeIfAbsent(route.institution(), _ -> new ArrayList<>(1)).add(route.circuit());
+    Route earlier = routes.put(route.circuit, route);
+    if (earlier == null) {
+      circuitsTo.computeIfAbsent(route.institution, _ -> new ArrayList<>(1)).add(route.circuit);
+    } else {
+      earlier.isReplaced = true;
     }
   }
 
   private void announce(Route route) {
     if (context.config().isFund()) {
-      house.sendUp(new Message.Join(route.circuit(), route.institution()));
+      house.sendUp(new Message.Join(route.circuit, route.institution));
     } else {
-      trunks.open(route.institution());
-      if (trunks.takeMissed(route.circuit())) {
-        tell(route.circuit(), Fate.FORGOTTEN);
+      trunks.open(route.institution);
+      if (trunks.takeMissed(route.circuit)) {
+        tell(route.circuit, Fate.FORGOTTEN);
       }
     }
   }
 
-  void post(long circuit, Parcel parcel) {
-    post(null, circuit, parcel);
+  @Nullable Route routeOf(long circuit) {
+    return routes.get(circuit);
   }
 
-  void post(@Nullable LedgerName fund, long circuit, Parcel parcel) {
+  /** For one of this ledger's own circuits. */
+  void post(@Nullable Route route, Parcel parcel) {
+    if (route != null && route.fund == null) {
+      passUp(route, parcel);
+    }
+  }
+
+  void post(LedgerName fund, long circuit, Parcel parcel) {
     Route route = routes.get(circuit);
-    if (route == null || !Objects.equals(route.fund(), fund)) {
-      if (fund != null) {
-        links.get(fund).send(new Message.Carried(circuit, Fate.LOST));
-      }
+    if (route == null || !fund.equals(route.fund)) {
+      links.get(fund).send(new Message.Carried(circuit, Fate.LOST));
     } else {
       passUp(route, parcel);
     }
@@ -113,29 +150,32 @@ final class Switchboard {
 
   private void passUp(Route route, Parcel parcel) {
     if (context.config().isFund()) {
-      house.sendUp(new Message.Parcel(route.circuit(), parcel.wrap(Parcel.Postmark.NONE)));
-    } else if (!trunks.send(route.institution(), parcel)) {
-      tell(route.circuit(), Fate.LOST);
+      house.sendUp(new Message.Parcel(route.circuit, parcel.wrap(Parcel.Postmark.NONE)));
+      return;
     }
-  }
-
-  boolean leadsTo(long circuit, CardKey institution) {
-    Route route = routes.get(circuit);
-    return route != null && route.institution().equals(institution);
+    Trunk trunk = route.trunk();
+    if (trunk == null || !trunks.send(trunk, parcel)) {
+      tell(route, Fate.LOST);
+    }
   }
 
   /** A rebuilt fund may have lost a circuit that its parent still knows. */
   void passDown(long circuit, Parcel parcel, Parcel.Postmark postmark) {
     Route route = routes.get(circuit);
+    if (route != null) {
+      passDown(route, parcel, postmark);
+    } else if (parcel.kind() != Parcel.Kind.RETURN) {
+      house.sendUp(new Message.Parcel(circuit, parcel.returned().wrap(Parcel.Postmark.NONE)));
+    }
+  }
+
+  void passDown(Route route, Parcel parcel, Parcel.Postmark postmark) {
+    long circuit = route.circuit;
     boolean isReturn = parcel.kind() == Parcel.Kind.RETURN;
-    if (route == null) {
-      if (!isReturn) {
-        house.sendUp(new Message.Parcel(circuit, parcel.returned().wrap(Parcel.Postmark.NONE)));
-      }
-    } else if (route.fund() == null) {
-      context.later(() -> owner.received(route.number(), parcel, circuit, postmark));
-    } else if (links.get(route.fund()).backlog() < (isReturn ? 2L : 1L) * share()) {
-      links.get(route.fund()).send(new Message.Parcel(circuit, parcel.wrap(postmark)));
+    if (route.fund == null) {
+      context.later(() -> owner.received(route.number, parcel, circuit, postmark));
+    } else if (links.get(route.fund).backlog() < (isReturn ? 2L : 1L) * share()) {
+      links.get(route.fund).send(new Message.Parcel(circuit, parcel.wrap(postmark)));
     } else if (!isReturn) {
       passUp(route, parcel.returned());
     }
@@ -147,21 +187,24 @@ final class Switchboard {
 
   void tell(long circuit, Fate fate) {
     Route route = routes.get(circuit);
-    if (route == null) {
-      return;
+    if (route != null) {
+      tell(route, fate);
     }
-    if (route.fund() == null) {
-      context.later(() -> owner.carried(route.number(), fate));
+  }
+
+  void tell(Route route, Fate fate) {
+    if (route.fund == null) {
+      context.later(() -> owner.carried(route.number, fate));
     } else {
-      links.get(route.fund()).send(new Message.Carried(circuit, fate));
+      links.get(route.fund).send(new Message.Carried(route.circuit, fate));
     }
   }
 
   void lostTrunk(CardKey institution) {
     for (long circuit : circuitsTo.getOrDefault(institution, List.of())) {
       Route route = Objects.requireNonNull(routes.get(circuit));
-      if (route.fund() == null) {
-        owner.carried(route.number(), Fate.LOST);
+      if (route.fund == null) {
+        owner.carried(route.number, Fate.LOST);
       } else {
         tell(circuit, Fate.LOST);
       }
@@ -172,8 +215,8 @@ final class Switchboard {
   void forgotten() {
     for (Route route : routes.values()) {
       announce(route);
-      if (route.fund() != null) {
-        tell(route.circuit(), Fate.FORGOTTEN);
+      if (route.fund != null) {
+        tell(route.circuit, Fate.FORGOTTEN);
       }
     }
   }
@@ -183,7 +226,7 @@ final class Switchboard {
   }
 
   void restore(ByteReader in) {
-    in.readList(Switchboard::read).forEach(this::add);
+    in.readList(this::read).forEach(this::add);
   }
 
   Frozen freeze() {
@@ -192,12 +235,12 @@ final class Switchboard {
         out.writeList(
             all,
             (route, _) -> {
-              route.institution().write(out.writeLong(route.circuit()));
-              out.writeNullable(route.fund(), LedgerName::write).writeInt(route.number());
+              route.institution.write(out.writeLong(route.circuit));
+              out.writeNullable(route.fund, LedgerName::write).writeInt(route.number);
             });
   }
 
-  private static Route read(ByteReader in) {
+  private Route read(ByteReader in) {
     return new Route(
         in.readLong(), CardKey.read(in), in.readNullable(LedgerName::read), in.readInt());
   }

@@ -22,6 +22,9 @@ final class Trunk {
   boolean isDoorOpen;
   @Nullable Channel channel;
 
+  /** That of its last parcel, which saves a search. It is no part of the state. */
+  Switchboard.@Nullable Route lastRoute;
+
   /** Parcels that wait for a box, if any do. */
   private @Nullable ParcelQueue waiting;
 
@@ -63,14 +66,14 @@ final class Trunk {
     return out -> {
       institution.write(out);
       key.write(out);
-      out.writeList(parcels, (parcel, _) -> out.writeBytes(parcel.toBody()));
+      out.writeList(parcels, Parcel::store);
       open.writeTo(out.writeBoolean(hasDoor).writeBoolean(hasChannel));
     };
   }
 
   /** All that follows its institution and its key. */
   void restore(ByteReader in, Trunks trunks) {
-    in.readList(ByteReader::readBytes).forEach(body -> add(Parcel.of(body)));
+    in.readList(Parcel::restore).forEach(this::add);
     isDoorOpen = in.readBoolean();
     if (in.readBoolean()) {
       trunks.channelOf(this).restore(in);

@@ -80,6 +80,10 @@ final class Trunks {
     return trunk;
   }
 
+  @Nullable Trunk to(CardKey institution) {
+    return byInstitution.get(institution);
+  }
+
   /** Opens it if need be. */
   Channel channelOf(Trunk trunk) {
     if (trunk.channel == null) {
@@ -89,18 +93,14 @@ final class Trunks {
   }
 
   /** A return that does not fit restarts the trunk, which tells the other side of a loss too. */
-  boolean send(CardKey institution, Parcel parcel) {
-    Trunk trunk = byInstitution.get(institution);
-    if (trunk == null) {
-      return false;
-    }
+  boolean send(Trunk trunk, Parcel parcel) {
     Channel channel = channelOf(trunk);
     boolean fits = trunk.waiting() < MOST_WAITING;
     if (fits) {
-      trunk.add(parcel);
-      post.queuedBodies++;
+      channel.send(parcel);
+    } else {
+      channel.offer();
     }
-    channel.offer();
     if (!fits && parcel.kind() == Parcel.Kind.RETURN) {
       post.context.later(() -> {
         channel.renew();
@@ -134,14 +134,23 @@ final class Trunks {
   /** The next of a trunk's bodies. */
   void received(Trunk from, Parcel parcel, Parcel.Postmark postmark) {
     long circuit = Parcel.circuitOf(parcel.pair(), from.institution);
-    if (switchboard.leadsTo(circuit, from.institution)) {
-      switchboard.passDown(circuit, parcel, postmark);
+    Switchboard.Route route = routeOf(from, circuit);
+    if (route != null) {
+      switchboard.passDown(route, parcel, postmark);
     } else if (parcel.kind() != Parcel.Kind.RETURN) {
-      var _ = send(from.institution, parcel.returned());
+      var _ = send(from, parcel.returned());
       if (missed.add(circuit) && missed.size() > MOST_MISSED) {
         missed.removeFirst();
       }
     }
+  }
+
+  private Switchboard.@Nullable Route routeOf(Trunk trunk, long circuit) {
+    if (trunk.lastRoute == null || !trunk.lastRoute.isFor(circuit, trunk)) {
+      Switchboard.Route route = switchboard.routeOf(circuit);
+      trunk.lastRoute = route != null && route.isFor(circuit, trunk) ? route : null;
+    }
+    return trunk.lastRoute;
   }
 
   /** True once. Its caller would otherwise try again only after many seconds. */
@@ -151,8 +160,9 @@ final class Trunks {
 
   /** For each parcel, in the order in which they were sent. */
   void acknowledged(Trunk by, Parcel parcel) {
-    if (parcel.kind() != Parcel.Kind.RETURN) {
-      switchboard.tell(Parcel.circuitOf(parcel.pair(), by.institution), Message.Carried.Fate.TAKEN);
+    Switchboard.Route route = routeOf(by, Parcel.circuitOf(parcel.pair(), by.institution));
+    if (route != null && parcel.kind() != Parcel.Kind.RETURN) {
+      switchboard.tell(route, Message.Carried.Fate.TAKEN);
     }
   }
 

@@ -366,7 +366,13 @@ public sealed interface Message {
   record Join(long circuit, CardKey institution) implements OfCircuits {}
 
   /** Up to the trunk, or down from it. Only the circuit's two ends can open it. */
-  record Parcel(long circuit, Envelope contents) implements OfCircuits {}
+  record Parcel(long circuit, Envelope contents) implements OfCircuits {
+    public Parcel {
+      if (contents.isWide()) {
+        throw new IllegalArgumentException("a parcel has one size");
+      }
+    }
+  }
 
   /** Downwards: what has become of a circuit's parcels. */
   record Carried(long circuit, Fate fate) implements OfCircuits {

@@ -47,7 +47,7 @@ public final class MessageCodec {
   private static final int[] BYTES = {
     0, 59, 33, 33, 41, 75, 50, 42, 41, 51, 43, 34, 34, 42, 9, 6, 5, 13, 67, 83, 49, 5, 3, 0, 0, 0,
     0, 0, 2, 6, 9, 9, 161, 1, 0, 41, 41, 1, 59, 53, 54, 0, 0, 0, 0, 81, 9, 5, 10, 9, 17, 9, 0, 0, 0,
-    0, 34, 41, 161, 10, 67
+    0, 34, 41, 161, 10, 67, 521
   };
 
   /** Added to the tag of a message that ends with its via, its seal, its memo or its scope. */
@@ -135,7 +135,7 @@ public final class MessageCodec {
       case Message.Box m -> m.address().write(out.writeByte(30));
       case Message.Shut m -> m.address().write(out.writeByte(31));
       case Message.Note m -> {
-        m.address().write(out.writeByte(32));
+        m.address().write(out.writeByte(m.envelope().isWide() ? 61 : 32));
         m.envelope().write(out);
       }
       case Message.Reopen _ -> out.writeByte(33);
@@ -299,6 +299,7 @@ public final class MessageCodec {
       case 30 -> new Message.Box(Address.read(in));
       case 31 -> new Message.Shut(Address.read(in));
       case 32 -> new Message.Note(Address.read(in), Envelope.read(in));
+      case 61 -> new Message.Note(Address.read(in), Envelope.readWide(in));
       case 33 -> new Message.Reopen();
       case 47 -> new Message.Borrow(in.readInt());
       case 48 -> new Message.Lent(Address.read(in), in.readBoolean());

@@ -9,14 +9,21 @@ import org.tidewater.protocol.wire.ByteWriter;
 public final class Envelope {
   public static final int BYTES = 152;
 
+  /** That of a note with room for several bodies. Every hop must speak level 3. */
+  public static final int WIDE_BYTES = 512;
+
   private final byte[] sealed;
 
   /** Keeps the array. */
   public Envelope(byte[] sealed) {
-    if (sealed.length != BYTES) {
-      throw new IllegalArgumentException("an envelope has " + BYTES + " bytes");
+    if (sealed.length != BYTES && sealed.length != WIDE_BYTES) {
+      throw new IllegalArgumentException("an envelope has " + BYTES + " or " + WIDE_BYTES + " bytes");
     }
     this.sealed = sealed;
+  }
+
+  public boolean isWide() {
+    return sealed.length == WIDE_BYTES;
   }
 
   public byte[] toArray() {
@@ -24,11 +31,15 @@ public final class Envelope {
   }
 
   public void write(ByteWriter out) {
-    out.writeRaw(sealed, 0, BYTES);
+    out.writeRaw(sealed, 0, sealed.length);
   }
 
   public static Envelope read(ByteReader in) {
     return new Envelope(in.readRaw(BYTES));
+  }
+
+  public static Envelope readWide(ByteReader in) {
+    return new Envelope(in.readRaw(WIDE_BYTES));
   }
 
   @Override
@@ -40,7 +51,7 @@ public final class Envelope {
   @Override
   public int hashCode() {
     long sum = 0;
-    for (int at = 0; at < BYTES; at += Long.BYTES) {
+    for (int at = 0; at < sealed.length; at += Long.BYTES) {
       sum = 31 * sum + ByteReader.longAt(sealed, at);
     }
     return Long.hashCode(sum);
