@@ -48,6 +48,14 @@
 #define LOANS 0
 #endif
 
+/* The most bodies in a note, and the most boxes that a busy side is given beyond a quiet one's. */
+#ifndef WIDE
+#define WIDE 1
+#endif
+#ifndef EXTRA
+#define EXTRA 0
+#endif
+
 #define FEWEST  4
 #define KEPT    8
 #define RETRIES 2
@@ -61,8 +69,8 @@
 
 mtype = { BODY, GRANT, ASK, CALL };
 
-/* A note gives the boxes from `first` up to `end`. `body` counts a side's bodies since a restart. */
-typedef Note { mtype kind; byte address, from, to, received, backlog, first, end, number, body }
+/* A note gives the boxes from `first` up to `end`, and has `many` bodies. `body` counts a side's since a restart. */
+typedef Note { mtype kind; byte address, from, to, received, backlog, first, end, number, body, many }
 
 chan path[2] = [12] of { Note };
 chan stock[2] = [32] of { byte };
@@ -77,15 +85,16 @@ Note lastCall;
 byte losses, replays, rebuilds, earlyTimers, loans, waits;
 
 hidden Note out, got;
-hidden byte count, box, isReplay;
+hidden byte count, many, box, isReplay;
 
 #define me _pid
 #define you (1 - _pid)
 #define unsent(k) (queued[k] - sent[k])
 #define waiting(k) (mustReach[k] || queued[k])
-#define wanted (FEWEST + backlog[me])
+#define wanted (FEWEST + (backlog[me] > EXTRA -> backlog[me] : EXTRA))
 #define lacking (wanted - (fresh[me] - oldest[me]))
 #define saving (unsent(me) && owes[me] && fresh[me] - oldest[me] >= FEWEST)
+#define pressing (fresh[me] - oldest[me] <= 1 || backlog[me] && lacking >= wanted / 2)
 #define mayAnswer(k) (!borrowing[k] && owes[k] && len(stock[k]) > 0)
 #define still (len(path[0]) + len(path[1]) == 0 && !mayAnswer(0) && !mayAnswer(1) && ready[1] && \
                !borrowing[0] && !borrowing[1])
@@ -99,7 +108,8 @@ inline keepNewest(kept) { oldest[me] = (fresh[me] - oldest[me] > kept -> fresh[m
 /* Gives `count` boxes. */
 inline post(what) {
   out.kind = what; out.from = epoch[me]; out.to = theirs[me]; out.received = received[me];
-  out.backlog = unsent(me) - (what == BODY); out.first = fresh[me]; out.end = fresh[me] + count;
+  many = (what != BODY -> 0 : (calling[me] -> 1 : (unsent(me) > WIDE -> WIDE : unsent(me)))); out.many = many;
+  out.backlog = (unsent(me) - many + WIDE - 1) / WIDE; out.first = fresh[me]; out.end = fresh[me] + count;
   out.number = (what == BODY -> acknowledged[me] + sent[me] : 0);
   out.body = (what == BODY -> said[me] - unsent(me) + 1 : 0);
   stock[me] ? out.address;
@@ -120,8 +130,8 @@ inline advance(answers) {
      fi
   :: errand[me] == ASK && len(stock[me]) > 0 -> errand[me] = 0; sent[me] = 0; count = FEWEST; post(ASK)
   :: unsent(me) && theirs[me] && len(stock[me]) > with(KEEP_LAST_BOX) ->
-     count = (lacking > BESIDE -> BESIDE : (lacking > 0 -> lacking : 0)); post(BODY); sent[me]++
-  :: len(stock[me]) > 0 && (owes[me] && answers || lacking >= wanted / 2 && !saving) ->
+     count = (lacking > BESIDE -> BESIDE : (lacking > 0 -> lacking : 0)); post(BODY); sent[me] = sent[me] + many
+  :: len(stock[me]) > 0 && (owes[me] && answers || pressing && !saving) ->
      count = (lacking > 0 -> lacking : len(stock[me]) == 1 && with(KEEP_LAST_BOX)); post(GRANT)
   :: true -> break  /* in a d_step the first choice that can be taken is */
   od;
@@ -147,14 +157,20 @@ inline learnEpoch() {
 
 inline takeBody() {
   owes[me] = owes[me] || got.kind == BODY;
-  if
-  :: got.kind == BODY && (got.number == received[me] || !with(NUMBERS)) ->
-     /* Only a side that has forgotten the other hears an old call's body again. */
-     require(isReplay && rebuilt[me] ||
-             got.body > heard[me] && (got.body == heard[me] + 1 || got.body <= dropped[you] + 1), out_of_order);
-     heard[me] = (got.body > heard[me] -> got.body : heard[me]); received[me]++
-  :: else
-  fi
+  do
+  :: got.many ->
+     if
+     :: got.number == received[me] || !with(NUMBERS) ->
+        /* Only a side that has forgotten the other hears an old call's body again. */
+        require(isReplay && rebuilt[me] ||
+                got.body > heard[me] && (got.body == heard[me] + 1 || got.body <= dropped[you] + 1), out_of_order);
+        heard[me] = (got.body > heard[me] -> got.body : heard[me]); received[me]++
+     :: else
+     fi;
+     got.many--; got.number++; got.body++
+  :: else -> break
+  od;
+  skip
 }
 
 inline readNumbers() {
@@ -181,7 +197,7 @@ inline receive() {
      fi;
      if
      :: me == 1 && replays < REPLAYS && !lastCall.kind ->
-        lastCall.kind = got.kind; lastCall.body = got.body; lastCall.from = got.from;
+        lastCall.kind = got.kind; lastCall.body = got.body - (got.kind == BODY && !got.many); lastCall.from = got.from;
         lastCall.first = got.first; lastCall.end = got.end
      :: else
      fi
@@ -223,7 +239,7 @@ active [2] proctype Side() {
   :: d_step { me == 1 && lastCall.kind && replays < REPLAYS ->
        printf("> gets the first call again\n"); replays++; waits = 0;
        got.address = DOOR; got.from = lastCall.from; got.first = lastCall.first; got.end = lastCall.end;
-       got.kind = lastCall.kind; got.body = lastCall.body; got.number = 0; got.to = 0;
+       got.kind = lastCall.kind; got.body = lastCall.body; got.number = 0; got.to = 0; got.many = (got.kind == BODY);
        isReplay = 1; receive(); isReplay = 0 }
   :: d_step { ready[me] && rebuilds < REBUILDS ->
        printf("> is rebuilt\n"); rebuilds++; rebuilt[me] = 1; waits = 0;

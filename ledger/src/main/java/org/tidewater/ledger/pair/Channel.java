@@ -34,16 +34,8 @@ final class Channel {
 
   private static final int SOON_MILLIS = 200;
 
-  /**
-   * After a few bodies in quick succession, the next wait so long, and share wide notes. That goes
-   * by the clock and not by entries, which would show how many ledgers they came from.
-   */
-  private static final int GATHER_MILLIS = Integer.getInteger("gap", 50);
-
-  private static final int SENT_AT_ONCE = Integer.getInteger("burst", 3);
-
   /** Fewer go in narrow notes, which then take fewer bytes, unless boxes are short. */
-  private static final int FEWEST_FOR_WIDE = Integer.getInteger("few", 3);
+  private static final int FEWEST_FOR_WIDE = 3;
 
   /** Between two calls that have nothing to say, when every channel must make one. */
   private static final int IDLE_CALL_MILLIS = 5;
@@ -58,6 +50,7 @@ final class Channel {
   private final Post post;
   private final Trunks trunks;
   private final Trunk trunk;
+  private final Traffic traffic;
 
   /** Bodies that are not acknowledged: those that have gone, and those that wait for a box. */
   private final Deque<Parcel> sent = new ArrayDeque<>(0);
@@ -77,8 +70,6 @@ final class Channel {
 
   private boolean takesWide;
 
-  /** When all that it has sent would have gone, at one turn in each {@link #GATHER_MILLIS}. */
-  private long turnsEndMillis;
 
   private int acknowledged;
   private int received;
@@ -119,6 +110,7 @@ final class Channel {
     this.post = post;
     this.trunks = trunks;
     this.trunk = trunk;
+    this.traffic = new Traffic(post);
   }
 
   private int queued() {
@@ -228,6 +220,7 @@ final class Channel {
     isCalling = false;
     level = letter.level();
     takesWide = letter.takesWide();
+    traffic.hearNote();
     theirBacklog = letter.backlog();
     takeBoxes(letter);
     if (letter.kind() == Letter.Kind.ASK || letter.to() != epoch) {
@@ -354,8 +347,8 @@ final class Channel {
         next = next(hasTurn)) {
       dispatch(next);
     }
-    if (hasTurn && sent.size() > sentBefore) {
-      turnsEndMillis = Math.max(turnsEndMillis, nowMillis) + GATHER_MILLIS;
+    if (hasTurn && mayBeWide() && sent.size() > sentBefore) {
+      traffic.takeTurn();
     }
     long lookMillis = isWaiting ? planRetry() : Timers.NEVER;
     // An answer that is overdue waits for a box, which a note or a refill brings.
@@ -372,7 +365,7 @@ final class Channel {
 
   /** From when bodies may go in a note of their own. */
   private long turnMillis() {
-    return mayBeWide() ? turnsEndMillis - (SENT_AT_ONCE - 1) * GATHER_MILLIS : 0;
+    return mayBeWide() ? traffic.nextTurnMillis() : 0;
   }
 
   /** Returns when to look again. A lag that has put the retry off may end at any moment. */
@@ -422,15 +415,19 @@ final class Channel {
     // The answer that it owes ends the wait, if the other side is saving too.
     boolean isSaving =
         !unsent.isEmpty() && answerMillis != Timers.NEVER && granted.size() >= FEWEST_BOXES;
-    return answerMillis <= post.context.nowMillis()
-            || (!isSaving && lacking() >= Math.min(wanted() / 2, Letter.Form.NARROW.room() / Long.BYTES))
+    // Otherwise boxes wait for a body or an acknowledgement to go with.
+    boolean isPressing =
+        granted.size() <= 1
+            || (theirBacklog > 0
+                && lacking() >= Math.min(wanted() / 2, Letter.Form.NARROW.room() / Long.BYTES));
+    return answerMillis <= post.context.nowMillis() || (!isSaving && isPressing)
         ? Next.GRANT
         : Next.NOTHING;
   }
 
   /** How many of this ledger's boxes the other side should have. */
   private int wanted() {
-    return FEWEST_BOXES + (post.spare.hasPlenty() ? theirBacklog : 0);
+    return FEWEST_BOXES + (post.spare.hasPlenty() ? Math.max(theirBacklog, traffic.extraBoxes()) : 0);
   }
 
   private int lacking() {
@@ -554,7 +551,7 @@ final class Channel {
         }),
         out -> out.writeList(gone, Parcel::store),
         out -> out.writeList(waiting, Parcel::store),
-        Frozen.copyOf(out -> out.writeBoolean(takesWide).writeLong(turnsEndMillis)));
+        Frozen.copyOf(out -> traffic.write(out.writeBoolean(takesWide))));
   }
 
   void restore(ByteReader in) {
@@ -577,7 +574,7 @@ final class Channel {
     sent.addAll(in.readList(Parcel::restore));
     unsent.addAll(in.readList(Parcel::restore));
     takesWide = in.readBoolean();
-    turnsEndMillis = in.readLong();
+    traffic.restore(in);
     post.queuedBodies += queued();
   }
 }
