@@ -146,6 +146,7 @@ class ChannelTest {
     alpha.restoreTwin();
     net.pass(300);
     assertThat(beta.heard).isEqualTo(range("alpha", 0, 1_024));
+    net.pass(1_500);
     // Advice waits for a short queue, so each body that leaves a long one is news.
     assertThat(alpha.heard)
         .containsOnly("beta has room")

@@ -267,6 +267,8 @@ class MatchedControlsTest extends NamedDesks {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aSaleThatBothCancelledAcrossANewCardIsNotGivenToTheNextPurchase(boolean buysAgainFirst) {
+    // A wide note would bring the offer and its confirmation together.
+    net.upgrade(OldNotesTest.SECOND_LEVEL, "cust2");
     Handle sale = sale().send();
     Handle purchase = purchase().held().send();
     talk();

@@ -22,10 +22,12 @@ class OldNotesTest {
     Cards.exchange(net, "alpha", "beta");
     net.pass(300);
 
-    alpha.sendRange("beta", 0, 20);
-    net.pass(2_000);
-    beta.sendRange("alpha", 0, 2);
-    net.pass(2_000);
+    for (int number = 0; number < 20; number++) {
+      alpha.send("beta", number);
+      net.pass(3_000);
+      beta.send("alpha", number);
+      net.pass(3_000);
+    }
 
     assertThat(beta.heard).isEqualTo(range("alpha", 0, 20));
     CRC32C all = new CRC32C();

@@ -108,8 +108,11 @@ class TrunkTest {
     beta.send("fund1", 0);
     net.pass(10_000);
     List<Message> early = net.hops.stream().map(Hop::message).toList();
-    beta.sendRange("alpha", 0, 1_000);
-    net.pass(10_000);
+    // About a thousand notes.
+    for (int flood = 0; flood < 8; flood++) {
+      beta.sendRange("alpha", 0, 1_000);
+      net.pass(10_000);
+    }
     net.hops.clear();
 
     beta.sendRange("fund1", 1, 3);
