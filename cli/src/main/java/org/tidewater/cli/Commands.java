@@ -21,12 +21,14 @@ import org.tidewater.cli.client.HoldingsCommand;
 import org.tidewater.cli.client.InstructCommand;
 import org.tidewater.cli.client.InstructionsCommand;
 import org.tidewater.cli.client.IssueCommand;
+import org.tidewater.cli.client.LoadCommand;
 import org.tidewater.cli.client.LocksCommand;
 import org.tidewater.cli.client.LookupCommand;
 import org.tidewater.cli.client.LostCommand;
 import org.tidewater.cli.client.MoveCommand;
 import org.tidewater.cli.client.NewProfileCommand;
 import org.tidewater.cli.client.OpenCommand;
+import org.tidewater.cli.client.PendingCommand;
 import org.tidewater.cli.client.PrioritiseCommand;
 import org.tidewater.cli.client.RedeemCommand;
 import org.tidewater.cli.client.ReleaseCommand;
@@ -100,6 +102,7 @@ final class Commands {
                   InstructCommand.class,
                   TransferCommand.class,
                   MoveCommand.class,
+                  LoadCommand.class,
                   IssueCommand.class,
                   RedeemCommand.class)),
           new Group(
@@ -142,6 +145,7 @@ final class Commands {
                   FinishedCommand.class,
                   StatementCommand.class,
                   HoldingsCommand.class,
+                  PendingCommand.class,
                   AliasCommand.class,
                   WhoAmICommand.class)),
           new Group(

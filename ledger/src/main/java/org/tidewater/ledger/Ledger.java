@@ -348,7 +348,7 @@ public final class Ledger implements StateMachine {
   }
 
   @Override
-  public Map<ClientId, List<Instruction>> waitingParts() {
+  public Supplier<Map<ClientId, List<Instruction>>> waitingParts() {
     return parts.reception.pools().waitingParts();
   }
 

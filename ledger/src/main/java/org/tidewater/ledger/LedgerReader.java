@@ -192,7 +192,7 @@ public interface LedgerReader {
   List<Allegement> allegements(long after, int limit);
 
   /** The parts of pools that are not complete. No listing of open instructions has them. */
-  Map<ClientId, List<Instruction>> waitingParts();
+  Supplier<Map<ClientId, List<Instruction>>> waitingParts();
 
   PausePolicies pausePolicies();
 

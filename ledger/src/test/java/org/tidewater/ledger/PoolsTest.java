@@ -188,7 +188,7 @@ class PoolsTest extends LostSpanFixture {
     assertThat(send(part("twice", OTHER, 10, 2)))
         .as("a late copy")
         .isInstanceOf(Result.Refused.class);
-    assertThat(beta().waitingParts()).isEmpty();
+    assertThat(beta().waitingParts().get()).isEmpty();
   }
 
   @Test
@@ -241,7 +241,7 @@ class PoolsTest extends LostSpanFixture {
 
     assertThat(outcomes()).containsExactly("pool " + end);
     assertThat(named("a").status()).isEqualTo(end);
-    assertThat(beta().waitingParts()).isEmpty();
+    assertThat(beta().waitingParts().get()).isEmpty();
     net.restoreTwin("beta");
   }
 

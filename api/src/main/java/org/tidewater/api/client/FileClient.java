@@ -16,6 +16,7 @@ import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.FileReport;
+import org.tidewater.api.json.Json;
 import org.tidewater.api.json.WhoAmI;
 import org.tidewater.api.json.Wire;
 
@@ -142,12 +143,16 @@ public final class FileClient {
   }
 
   /**
-   * Has sese.020, sese.021 and sese.030 messages carried out in order. The answer has a sese.027,
-   * sese.024 or sese.031 for each request, and counts those that were accepted and refused.
+   * Has sese.023, sese.020, sese.021 and sese.030 messages carried out in order. The answer has a
+   * sese.024, sese.027 or sese.031 for each, and counts those that were accepted and refused.
    */
   public CompletableFuture<Answer> sendMessages(byte[] messages, Consistency ofQueries) {
-    String path = new Query("messages").with("consistency", ofQueries).toString();
-    return answerTo(call(path, messages), UPLOAD_ALLOWANCE);
+    return sendMessages(messages, Map.of("consistency", Json.name(ofQueries)));
+  }
+
+  /** {@code options} are the endpoint's parameters, such as {@code by_name}. */
+  public CompletableFuture<Answer> sendMessages(byte[] messages, Map<String, String> options) {
+    return send(query("messages", options), messages);
   }
 
   /** A page of sese.028 messages. {@code cursor} is the last page's {@link Answer#next}. */

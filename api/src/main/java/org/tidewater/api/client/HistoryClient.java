@@ -25,6 +25,7 @@ public final class HistoryClient {
             .with("asset", request.asset())
             .with("from", request.from())
             .with("to", request.to())
+            .with("day", request.day())
             .with("format", request.format())
             .with("consistency", request.consistency());
     return Download.start(session, query.toString());

@@ -50,6 +50,13 @@ public final class SnapshotClient {
     return Download.start(session, new Query("holdings").with("account", account).toString());
   }
 
+  /** The open instructions for securities as a semt.018, in a stream to be closed. */
+  public CompletableFuture<InputStream> pending(@Nullable String account, Consistency consistency) {
+    return Download.start(
+        session,
+        new Query("pending").with("account", account).with("consistency", consistency).toString());
+  }
+
   private CompletableFuture<InputStream> whole(Query query) {
     return Download.start(session, query.with("all", true).toString());
   }

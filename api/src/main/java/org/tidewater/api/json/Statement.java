@@ -15,7 +15,14 @@ public record Statement(
 
   public enum Format {
     JSON,
-    CSV
+    CSV,
+    /** Only a statement has these two, which hold its securities and its cash. */
+    SEMT017,
+    CAMT054;
+
+    public static Format[] ofListings() {
+      return new Format[] {JSON, CSV};
+    }
   }
 
   /**

@@ -1,7 +1,10 @@
 package org.tidewater.cli.client;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
@@ -35,11 +38,29 @@ public final class StatementCommand extends LedgerCommand {
           "Writes this file, only if the statement arrives whole. It is JSON if its name ends in .json.")
   private @Nullable Path file;
 
+  @Option(
+      names = "--day",
+      paramLabel = "DATE",
+      description = "In place of --from and --to: a business day, by the network's calendar.")
+  private @Nullable LocalDate day;
+
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description = "csv, json, or in ISO 20022 semt017 for securities and camt054 for cash.")
+  private Statement.@Nullable Format format;
+
   @Mixin private Freshness freshness = new Freshness();
 
   @Override
   protected void checkOptions() {
     period.check(this::misuse);
+    if (day != null) {
+      refuseIdle("with --day", "--from", "--to");
+    }
+    if (format != null) {
+      refuseIdle("with --format", "--json");
+    }
   }
 
   /** A start that is well spelt may only be waiting for its time to come. */
@@ -58,8 +79,9 @@ public final class StatementCommand extends LedgerCommand {
             asset,
             period.from,
             period.to,
-            asJson ? Statement.Format.JSON : Statement.Format.CSV,
-            freshness.consistency());
+            requireNonNullElse(format, asJson ? Statement.Format.JSON : Statement.Format.CSV),
+            freshness.consistency(),
+            day == null ? null : day.toString());
     download(() -> client.history().statement(request), file);
     return true;
   }

@@ -27,7 +27,7 @@ import javax.xml.validation.SchemaFactory;
  * {@code -Diso.schemas=FOLDER} uses ISO's instead, where that folder has one.
  */
 final class IsoSchemas {
-  private static final Pattern VERSION = Pattern.compile("xsd:(sese\\.[\\d.]+)");
+  private static final Pattern VERSION = Pattern.compile("xsd:([a-z]{4}\\.[\\d.]+)");
   private static final Map<String, Schema> LOADED = new HashMap<>();
 
   private IsoSchemas() {}
@@ -51,7 +51,7 @@ final class IsoSchemas {
     if (folder != null && Files.exists(Path.of(folder, version + ".xsd"))) {
       return factory.newSchema(Path.of(folder, version + ".xsd").toFile());
     }
-    String name = "com.prowidesoftware.swift.model.mx.MxS" + version.substring(1).replace(".", "");
+    String name = "com.prowidesoftware.swift.model.mx.Mx" + Character.toUpperCase(version.charAt(0)) + version.substring(1).replace(".", "");
     List<StringWriter> parts = new ArrayList<>();
     JAXBContext.newInstance(Class.forName(name))
         .generateSchema(

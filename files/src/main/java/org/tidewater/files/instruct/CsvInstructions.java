@@ -285,7 +285,7 @@ final class CsvInstructions {
   /**
    * A reference may be any text, so only there could damage pass unseen, and open a trade twice.
    */
-  private static String intact(String reference) {
+  static String intact(String reference) {
     if (reference.indexOf('\ufffd') >= 0) {
       throw new IllegalArgumentException("this is not UTF-8; save the file as \"CSV UTF-8\"");
     }

@@ -97,9 +97,12 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
                   inDoubt() == 0 ? null : FileReport.doubt(inDoubt()),
                   all.stream().map(FileAnswers::line).toList()));
       case CSV -> writeCsv(bytes);
-      case SESE024 ->
-          Writer.many(bytes, out -> all.forEach(verdict -> advise(out, verdict, market)));
+      case SESE024 -> Writer.many(bytes, out -> advise(out, market));
     }
+  }
+
+  public void advise(Writer out, Market market) {
+    all.forEach(verdict -> advise(out, verdict, market));
   }
 
   private void writeCsv(OutputStream bytes) {

@@ -24,6 +24,7 @@ import org.tidewater.files.Encoding;
 import org.tidewater.files.FileException;
 import org.tidewater.files.Problem;
 import org.tidewater.files.Problems;
+import org.tidewater.files.iso.Messages;
 
 /** Reads a CSV or sese.023 file, and checks each instruction just as a ledger's API would. */
 public final class InstructionFile {
@@ -55,6 +56,7 @@ public final class InstructionFile {
   private final Map<String, Use> uses = new HashMap<>();
   private final Map<Long, String> ofFaultyRows = new HashMap<>();
   private final Map<String, Block> blocks = new LinkedHashMap<>();
+  private List<Messages.Kind> others = List.of();
   private int count;
 
   // The last rows that name a counterparty, have no ticket, and do not say which way they go.
@@ -95,11 +97,24 @@ public final class InstructionFile {
       Declared declared,
       ApiRules rules,
       int maxRows) {
-    InstructionFile file = new InstructionFile(source, rules, maxRows, conventions.byName());
+    return new InstructionFile(source, rules, maxRows, conventions.byName())
+        .readOrRefuse(bytes, conventions, declared);
+  }
+
+  /** The same for the instructions of a {@link ServiceFile}, numbered among all its messages. */
+  public static List<InstructionRow> readAmongRequests(
+      byte[] bytes, Conventions conventions, Declared declared, ApiRules rules) {
+    InstructionFile file = new InstructionFile("file", rules, MAX_ROWS, conventions.byName());
+    file.others = ServiceFile.KINDS;
+    return file.readOrRefuse(bytes, conventions, declared);
+  }
+
+  private List<InstructionRow> readOrRefuse(
+      byte[] bytes, Conventions conventions, Declared declared) {
     try {
-      return file.read(bytes, conventions, declared);
+      return read(bytes, conventions, declared);
     } catch (FileException e) {
-      throw e.about(file.references());
+      throw e.about(references());
     }
   }
 
@@ -115,7 +130,7 @@ public final class InstructionFile {
     }
     if (isXml(bytes)) {
       conventions.refuseForXml(problems);
-      Sese023.read(bytes, conventions.ignoredElements(), problems, this::check, this::claim);
+      Sese023.read(bytes, others, conventions.ignoredElements(), problems, this::check, this::pass, this::claim);
     } else {
       conventions.refuseForCsv(problems);
       new CsvInstructions(conventions, declared, rules)
@@ -149,6 +164,11 @@ public final class InstructionFile {
           }
           return new Checked(draft, draft.finish(rules));
         });
+  }
+
+  private void pass() {
+    checkers.catchUp();
+    tally.addOther();
   }
 
   private void claim(Claim claim) {

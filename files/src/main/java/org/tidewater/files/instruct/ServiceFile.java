@@ -3,6 +3,8 @@ package org.tidewater.files.instruct;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Wire;
@@ -18,11 +20,19 @@ import org.tidewater.files.iso.Messages;
 import org.tidewater.files.iso.ServiceRequest;
 import org.tidewater.files.iso.ServiceRequest.Kind;
 
-/** Reads a file of requests to cancel, hold, release or prioritise, and of status queries. */
+/**
+ * Reads a file's requests to cancel, hold, release or prioritise, and its status queries. It only
+ * notes whether there are instructions among them.
+ */
 public final class ServiceFile implements Messages.Reader {
+  static final List<Messages.Kind> KINDS = Stream.of(Kind.values()).map(Kind::message).toList();
+
   private final Problems problems = new Problems("file");
-  private final List<ServiceRequest> requests = new ArrayList<>();
+  private final NavigableMap<Long, List<ServiceRequest>> requests = new TreeMap<>();
+  private final List<Problem> sums = new ArrayList<>();
   private long messages;
+  private int instructions;
+  private int items;
 
   /** The header that the next message has. */
   private @Nullable Element header;
@@ -30,23 +40,31 @@ public final class ServiceFile implements Messages.Reader {
   private ServiceFile() {}
 
   /**
-   * Gives every request in the file's order. Throws a {@link FileException} if it cannot tell what
-   * messages the file holds, or which header is whose.
+   * Throws a {@link FileException} if it cannot tell what messages the file holds, or which header
+   * is whose.
    */
-  public static List<ServiceRequest> read(byte[] bytes) {
+  public static ServiceFile read(byte[] bytes, List<String> ignored) {
     ServiceFile file = new ServiceFile();
     Encoding.checkMark(bytes, file.problems);
-    Messages.read(
-        bytes,
-        Stream.of(Kind.values()).map(Kind::message).toList(),
-        List.of(),
-        file.problems,
-        file);
+    Messages.read(bytes, Sese023.among(KINDS), ignored, file.problems, file);
     if (file.header != null) {
       throw file.problems.stop(0, "no message follows the last header; put each before its own");
+    } else if (!file.hasInstructions()) {
+      file.sums.forEach(file.problems::add);
     }
     file.problems.throwIfAny();
-    return file.requests;
+    return file;
+  }
+
+  public boolean hasInstructions() {
+    return instructions > 0;
+  }
+
+  /** Those of the messages between these two, which are numbered from 1. */
+  public List<ServiceRequest> requestsBetween(long after, long before) {
+    return requests.subMap(after, false, before, false).values().stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
   @Override
@@ -60,14 +78,19 @@ public final class ServiceFile implements Messages.Reader {
   @Override
   public void message(long number, Element message) {
     messages = number;
-    for (Kind kind : Kind.values()) {
-      if (kind.message().root().equals(message.name())) {
-        checkHeader(number, kind);
-        requests.addAll(new ServiceMessage(kind, message, id()).requests());
-      }
-    }
+    Kind kind =
+        Stream.of(Kind.values())
+            .filter(one -> one.message().root().equals(message.name()))
+            .findAny()
+            .orElse(null);
+    checkHeader(number, kind == null ? Sese023.KIND : kind.message());
+    List<ServiceRequest> asked =
+        kind == null ? List.of() : new ServiceMessage(kind, message, id()).requests();
+    requests.put(number, asked);
+    instructions += kind == null ? 1 : 0;
+    items += Math.max(1, asked.size());
     header = null;
-    if (requests.size() > Wire.MAX_BATCH_ITEMS) {
+    if (items > Wire.MAX_BATCH_ITEMS) {
       throw problems.stop(number, "a file has at most " + Wire.MAX_BATCH_ITEMS + " requests");
     }
   }
@@ -76,7 +99,7 @@ public final class ServiceFile implements Messages.Reader {
   public void claim(Claim claim) {
     BigDecimal count = BigDecimal.valueOf(messages - claim.rowsBefore());
     if (claim.total() != Total.COUNT) {
-      problems.add(new Problem(0, "", claim.origin() + " is a sum, and these messages have none"));
+      sums.add(new Problem(0, "", claim.origin() + " is a sum, and these messages have none"));
     } else if (claim.readings().stream().noneMatch(stated -> stated.compareTo(count) == 0)) {
       problems.add(
           new Problem(0, "", claim.origin() + " is not " + count + ", as its messages are"));
@@ -84,11 +107,11 @@ public final class ServiceFile implements Messages.Reader {
   }
 
   /** One that names another kind may be a lost message's, and its id with it. */
-  private void checkHeader(long number, Kind kind) {
+  private void checkHeader(long number, Messages.Kind kind) {
     if (header != null) {
       Header.check(
           header,
-          List.of(kind.message().name()),
+          List.of(kind.name()),
           (path, why) -> problems.add(new Problem(number, "AppHdr/" + path, why)));
     }
   }

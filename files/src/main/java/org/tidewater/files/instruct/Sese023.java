@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.tidewater.api.json.InstructionRequest.Side;
 import org.tidewater.api.text.SettlementDay;
 import org.tidewater.files.Claim;
@@ -27,7 +28,7 @@ import org.tidewater.files.iso.Priorities;
 
 /** What a settlement instruction, of any version, says in the terms of a ledger. */
 final class Sese023 {
-  private static final Messages.Kind KIND = new Messages.Kind("sese.023", "SctiesSttlmTxInstr");
+  static final Messages.Kind KIND = new Messages.Kind("sese.023", "SctiesSttlmTxInstr");
   private static final String PAYMENT = "SttlmTpAndAddtlParams/Pmt";
   private static final String DIRECTION = "SttlmAmt/CdtDbtInd";
   private static final String VALUE_DATE = "SttlmAmt/ValDt";
@@ -97,22 +98,36 @@ final class Sese023 {
         new InstructionDraft(number, column -> PATHS.getOrDefault(column, List.of("")).getFirst());
   }
 
-  /** Gives the action each message's size, and a step that any thread may take to draft it. */
+  static List<Messages.Kind> among(List<Messages.Kind> others) {
+    return Stream.concat(Stream.of(KIND), others.stream()).toList();
+  }
+
+  /**
+   * Gives the action each message's size, and a step that any thread may take to draft it.
+   *
+   * @param others kinds of message that are allowed, and for each of which {@code passing} runs
+   */
   static void read(
       byte[] bytes,
+      List<Messages.Kind> others,
       List<String> ignored,
       Problems problems,
       BiConsumer<Integer, Supplier<InstructionDraft>> action,
+      Runnable passing,
       Consumer<Claim> claims) {
     Messages.read(
         bytes,
-        List.of(KIND),
+        among(others),
         ignored,
         problems,
         new Messages.Reader() {
           @Override
           public void message(long number, Element message) {
-            action.accept(message.size(), () -> new Sese023(number, message).draft(ignored));
+            if (message.name().equals(KIND.root())) {
+              action.accept(message.size(), () -> new Sese023(number, message).draft(ignored));
+            } else {
+              passing.run();
+            }
           }
 
           @Override

@@ -36,6 +36,12 @@ final class Tally {
     hasFreeTransfer |= row.amount() == null;
   }
 
+  /** A message that is no instruction counts, and adds to no sum. */
+  void addOther() {
+    addTo(amounts, null);
+    addTo(quantities, null);
+  }
+
   void check(Claim claim) {
     if (problems.count() > mismatches) {
       return; // A row that could not be read is missing from the sums.

@@ -65,10 +65,19 @@ record Details(
     return new Details(part, settlementDate, day, description, poolId, market);
   }
 
-  void writeParties(Writer out) {
+  /** As a statement gives them. */
+  void writeIds(Writer out) {
+    out.put("AcctOwnrTxId", reference());
+    out.put("TradId", description.tradeId());
+    out.put("PoolId", poolId);
+    out.put("CmonId", commonId());
+  }
+
+  /** {@code within} is empty, or a path that ends in a slash. */
+  void writeParties(Writer out, String within) {
     boolean delivers = instruction.side() == Side.DELIVER;
-    out.party("DlvrgSttlmPties/Pty1", delivers ? instruction.party() : instruction.counterparty());
-    out.party("RcvgSttlmPties/Pty1", delivers ? instruction.counterparty() : instruction.party());
+    out.party(within + "DlvrgSttlmPties/Pty1", delivers ? instruction.party() : instruction.counterparty());
+    out.party(within + "RcvgSttlmPties/Pty1", delivers ? instruction.counterparty() : instruction.party());
   }
 
   String payment() {
@@ -149,9 +158,14 @@ record Details(
   }
 
   void writeCash(Writer out, String path, @Nullable String amount) {
+    writeCash(out, path, "CdtDbtInd", amount);
+  }
+
+  /** {@code direction} is what this message calls the element that says credit or debit. */
+  void writeCash(Writer out, String path, String direction, @Nullable String amount) {
     if (instruction.currency() != null && amount != null) {
       out.amount(path + "/Amt", instruction.currency(), amount);
-      out.put(path + "/CdtDbtInd", instruction.side() == Side.DELIVER ? "CRDT" : "DBIT");
+      out.put(path + "/" + direction, instruction.side() == Side.DELIVER ? "CRDT" : "DBIT");
     }
   }
 }

@@ -42,10 +42,8 @@ public final class Sese024 {
         state.reference(),
         () -> {
           // A cash payment has no TxDtls in which its ticket could travel.
-          if (state.waiting() != null && state.waiting().cause() == Waiting.Cause.POOL) {
-            out.status("PrcgSts/PdgPrcg", OTHER, state.waiting().text());
-          } else {
-            processing(out, state, instruction.isin() == null ? ticket : null);
+          processing(out, "PrcgSts", state, instruction.isin() == null ? ticket : null);
+          if (!awaitsItsPool(state)) {
             matching(out, state, instruction);
             settlement(out, state, now, market);
           }
@@ -53,6 +51,19 @@ public final class Sese024 {
             out.group("TxDtls", () -> details(out, new Details(state, market), ticket));
           }
         });
+  }
+
+  /** The same statuses, as a statement gives them. */
+  static void writeStatusesOfOpen(Writer out, InstructionState state, Instant now, Market market) {
+    out.group("StsAndRsn", () -> processing(out, "InstrPrcgSts", state, null));
+    if (!awaitsItsPool(state)) {
+      out.group("StsAndRsn", () -> matching(out, state, requireNonNull(state.instruction())));
+      out.group("StsAndRsn", () -> settlement(out, state, now, market));
+    }
+  }
+
+  private static boolean awaitsItsPool(InstructionState state) {
+    return state.waiting() != null && state.waiting().cause() == Waiting.Cause.POOL;
   }
 
   public static void writeRefused(Writer out, String reference, ApiError error) {
@@ -128,28 +139,30 @@ public final class Sese024 {
         });
   }
 
-  private static void processing(Writer out, InstructionState state, @Nullable String note) {
-    if (state.status() == InstructionStatus.CANCELLED) {
-      out.status("PrcgSts/Canc", "CANI", null);
+  private static void processing(Writer out, String path, InstructionState state, @Nullable String note) {
+    if (awaitsItsPool(state)) {
+      out.status(path + "/PdgPrcg", OTHER, requireNonNull(state.waiting()).text());
+    } else if (state.status() == InstructionStatus.CANCELLED) {
+      out.status(path + "/Canc", "CANI", null);
     } else if (state.status() == InstructionStatus.EXPIRED) {
       boolean lackedParts = state.pool() != null && state.pool().size() != null;
       out.status(
-          "PrcgSts/Canc",
+          path + "/Canc",
           "CANS",
           lackedParts ? "its pool was not complete in time" : "it did not settle by its deadline");
     } else if (state.status() == InstructionStatus.LOST) {
-      out.status("PrcgSts/Canc", "CANS", "lost: it was open when the ledger lost work");
+      out.status(path + "/Canc", "CANS", "lost: it was open when the ledger lost work");
     } else if (state.cancelRequested() && state.waiting() != null && !state.isDecided()) {
       out.status(
-          "PrcgSts/PdgCxl",
+          path + "/PdgCxl",
           OTHER,
           state.matching() == null
               ? "it is cancelled if this attempt fails"
               : "it is cancelled once the counterparty agrees");
     } else if (Boolean.TRUE.equals(state.counterpartyCancelRequested()) && !hasSettled(state)) {
-      out.put("PrcgSts/CxlReqd/AddtlRsnInf", "the counterparty asks to cancel");
+      out.put(path + "/CxlReqd/AddtlRsnInf", "the counterparty asks to cancel");
     } else {
-      out.status("PrcgSts/AckdAccptd", note == null ? null : OTHER, note);
+      out.status(path + "/AckdAccptd", note == null ? null : OTHER, note);
     }
   }
 

@@ -170,7 +170,7 @@ public final class Sese025 {
           details.writeTransactionType(out, "SttlmParams/SctiesTxTp");
           out.codes("SttlmParams/SttlmTxCond", details.description().settlementConditions());
           out.put("SttlmParams/BlckTrad/Cd", allocation == null ? null : "BLCH");
-          details.writeParties(out);
+          details.writeParties(out, "");
           details.writeCash(out, "SttldAmt");
           details.writeCash(out, "OthrAmts/AcrdIntrstAmt", terms.accruedInterest());
         });

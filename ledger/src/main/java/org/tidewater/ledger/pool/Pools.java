@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.StoredRefusal;
@@ -333,14 +334,17 @@ public final class Pools {
         : block.withOrder(order.remarked(order.remarks().described("", only)));
   }
 
-  /** Every part that waits, by client. Any thread may read the answer. */
-  public Map<ClientId, List<Instruction>> waitingParts() {
-    Map<ClientId, List<Instruction>> all = new LinkedHashMap<>();
-    for (WaitingPool pool : table.all()) {
-      List<Instruction> own = all.computeIfAbsent(pool.client, _ -> new ArrayList<>());
-      pool.parts().forEach(part -> own.add(pool.view(part)));
-    }
-    return all;
+  /** Every part that waits now, by client. Any thread may take the answer. */
+  public Supplier<Map<ClientId, List<Instruction>>> waitingParts() {
+    Map<WaitingPool, List<Command.Instruct>> frozen = new LinkedHashMap<>();
+    table.all().forEach(pool -> frozen.put(pool, pool.parts()));
+    return () -> {
+      Map<ClientId, List<Instruction>> all = new LinkedHashMap<>();
+      frozen.forEach((pool, parts) ->
+          all.computeIfAbsent(pool.client, _ -> new ArrayList<>())
+              .addAll(parts.stream().map(pool::view).toList()));
+      return all;
+    };
   }
 
   public long heapBytes() {

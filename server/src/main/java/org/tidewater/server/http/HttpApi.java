@@ -47,6 +47,7 @@ import org.tidewater.server.http.message.MessageEndpoint;
 import org.tidewater.server.http.read.ActionEndpoint;
 import org.tidewater.server.http.read.HistoryEndpoints;
 import org.tidewater.server.http.read.IsoReads;
+import org.tidewater.server.http.read.IsoStatements;
 import org.tidewater.server.http.read.LookUps;
 import org.tidewater.server.http.read.Overviews;
 import org.tidewater.server.http.read.ReadEndpoints;
@@ -218,7 +219,7 @@ public final class HttpApi {
           ISSUE_BATCH,
           REDEEM_BATCH ->
           throw new IllegalStateException("a file or a batch has a reader of its own");
-      case MESSAGES -> new MessageEndpoint(request, reply).serve(body);
+      case MESSAGES -> new MessageEndpoint(request, reply, writes.ofRows(request)).serve(body);
       case ALLEGEMENT_NOTIFICATIONS ->
           DeskEndpoints.allegements(
               request, reply, page -> IsoReads.notifications(request, page, reply));
@@ -226,6 +227,7 @@ public final class HttpApi {
       case CONFIRMATION -> IsoReads.confirmation(request, reply);
       case ADVICES -> IsoReads.advices(request, reply);
       case HOLDINGS -> IsoReads.holdings(request, reply);
+      case PENDING -> IsoStatements.pending(request, reply);
       case ALIAS -> IsoReads.alias(request, reply);
       case INTRODUCTION -> membership.introduce(caller, reply);
       case ADMIT -> membership.admit(caller, body, reply);

@@ -46,7 +46,7 @@ public final class ActionEndpoint {
     Caller caller = request.caller();
     Period period =
         new Period(request.parameter("from", Period::start), request.parameter("to", Period::end));
-    boolean asCsv = request.choice("format", Statement.Format.values()) == Statement.Format.CSV;
+    boolean asCsv = request.choice("format", Statement.Format.ofListings()) == Statement.Format.CSV;
     Predicate<RecordedAction> asked =
         filter(request, "actor", RecordedAction::actor)
             .and(filter(request, "client", RecordedAction::client))
@@ -93,7 +93,7 @@ public final class ActionEndpoint {
     if (last < first) {
       throw Fields.invalid("to", "the last day is before the first");
     }
-    boolean asCsv = request.choice("format", Statement.Format.values()) == Statement.Format.CSV;
+    boolean asCsv = request.choice("format", Statement.Format.ofListings()) == Statement.Format.CSV;
     ReadEndpoints.fresh(
         caller,
         Function.identity(),

@@ -1,13 +1,17 @@
 package org.tidewater.server.http.read;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.netty.handler.codec.http.HttpHeaderValues;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Json;
@@ -21,6 +25,7 @@ import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.posting.AccountHistory;
 import org.tidewater.ledger.posting.StatementQuery;
+import org.tidewater.ledger.posting.StatementReader;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
@@ -36,6 +41,7 @@ import org.tidewater.server.statement.Period;
 import org.tidewater.server.statement.StatementCsv;
 import org.tidewater.server.statement.StatementJson;
 import org.tidewater.server.statement.StatementViews;
+import org.tidewater.server.translate.Fields;
 import org.tidewater.server.translate.InstructionViews;
 import org.tidewater.server.translate.Refusals;
 
@@ -69,7 +75,8 @@ public final class HistoryEndpoints {
     long lateNanos = System.nanoTime() + MILLISECONDS.toNanos(Replica.TIMEOUT_MILLIS);
     BookRead read = new BookRead(request);
     Period period = periodOf(request);
-    boolean asCsv = request.choice("format", Statement.Format.values()) == Statement.Format.CSV;
+    Statement.Format format =
+ requireNonNullElse(request.choice("format", Statement.Format.values()), Statement.Format.JSON);
     read.run(
         ledger ->
             new Look(
@@ -96,7 +103,6 @@ public final class HistoryEndpoints {
             return;
           }
           LedgerName ledger = caller.replica().name();
-          StatementViews views = new StatementViews(caller.subtree());
           long wholeUntilMillis = look.postings().isInDoubt(query) ? 0 : look.logMillis();
           Statement.Heading heading =
               StatementViews.heading(
@@ -106,17 +112,32 @@ public final class HistoryEndpoints {
                   wholeUntilMillis,
                   read.consistency(),
                   look.linkPosition());
-          new DownloadReply(
-                  caller,
-                  reply,
-                  asCsv ? CSV : JSON,
-                  "statement-" + ledger + (asCsv ? ".csv" : ".json"))
-              .sendFromDisk(out ->
-                  views.write(
-                      heading,
-                      look.postings().statement(query),
-                      asCsv ? new StatementCsv(out) : new StatementJson(out)));
+          send(caller, reply, format, heading, () -> look.postings().statement(query));
         });
+  }
+
+  private static void send(
+      Caller caller,
+      Reply reply,
+      Statement.Format format,
+      Statement.Heading heading,
+      Supplier<StatementReader> reader) {
+    StatementViews views = new StatementViews(caller.subtree());
+    String name = "statement-" + heading.ledger();
+    Instant now = Instant.ofEpochMilli(caller.replica().agreedMillis());
+    switch (format) {
+      case JSON ->
+          new DownloadReply(caller, reply, JSON, name + ".json")
+              .sendFromDisk(out -> views.write(heading, reader.get(), new StatementJson(out)));
+      case CSV ->
+          new DownloadReply(caller, reply, CSV, name + ".csv")
+              .sendFromDisk(out -> views.write(heading, reader.get(), new StatementCsv(out)));
+      case SEMT017, CAMT054 -> {
+        IsoStatements iso = new IsoStatements(caller, reply);
+        new DownloadReply(caller, reply, HttpHeaderValues.APPLICATION_XML.toString(), name + ".xml")
+            .sendFromDisk(out -> iso.writeBooked(format, heading, reader.get(), now, out));
+      }
+    }
   }
 
   /**
@@ -219,8 +240,14 @@ public final class HistoryEndpoints {
   }
 
   private static Period periodOf(Request request) {
-    return new Period(
-        request.parameter("from", Period::start), request.parameter("to", Period::end));
+    Period day =
+        request.parameter("day", text -> Period.ofDay(text, request.caller().rulebook().calendar()));
+    Period stated =
+        new Period(request.parameter("from", Period::start), request.parameter("to", Period::end));
+    if (day != null && (stated.from() != null || stated.to() != null)) {
+      throw Fields.invalid("day", "give either a day, or from and to");
+    }
+    return day != null ? day : stated;
   }
 
   /** A frozen ledger answers too, since it needs an audit most. */

@@ -55,6 +55,7 @@ public enum Endpoint {
   CONFIRMATION("GET", "instructions/{reference}/confirmation"),
   ADVICES("GET", "advices"),
   HOLDINGS("GET", "holdings"),
+  PENDING("GET", "pending"),
   ALIAS("GET", "alias"),
   MOVE("POST", "moves"),
   MOVE_BATCH("POST", "moves/batch"),
@@ -223,6 +224,7 @@ public enum Endpoint {
         || this == CONDITION
         || this == ADVICES
         || this == HOLDINGS
+        || this == PENDING
         || this == BALANCES
         || this == BALANCE_TREE
         || this == SENDERS
@@ -295,8 +297,10 @@ public enum Endpoint {
       case HOLDINGS -> List.of("account");
       case ALIAS -> List.of("account");
       case FINISHED -> List.of("account", "from", "to", "consistency");
-      case STATEMENT -> List.of("account", "asset", "from", "to", "format", "consistency");
-      case AUDIT, CONDITION, MESSAGES -> List.of("consistency");
+      case PENDING -> List.of("account", "consistency");
+ case STATEMENT -> List.of("account", "asset", "from", "to", "day", "format", "consistency");
+      case MESSAGES -> List.of("consistency", "by_name", "ignore_elements", Wire.AFTER_REFUSAL);
+ case AUDIT, CONDITION -> List.of("consistency");
       case BACKUP -> List.of("since");
       case STATUS -> List.of("hash");
       case LEADER -> List.of("after_term");

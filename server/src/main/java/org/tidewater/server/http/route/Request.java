@@ -128,6 +128,12 @@ public record Request(
         choice("consistency", Consistency.values()), Consistency.FRESH);
   }
 
+  /** A list separated by commas, which is empty if it is left out. */
+  public List<String> names(String name) {
+    return Objects.requireNonNullElse(
+        parameter(name, names -> List.of(names.split(",", -1))), List.of());
+  }
+
   public boolean flag(String name) {
     return choice(name, Flag.values()) == Flag.TRUE;
   }

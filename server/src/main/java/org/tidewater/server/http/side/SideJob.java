@@ -94,7 +94,23 @@ public final class SideJob {
 
   /** The same, once all that these trees have settled is booked here. */
   public <T> T read(Set<Tree> trees, Function<LedgerReader, T> query) {
-    return switch (this.<T>visit(done -> readFresh(trees, query, done)).join()) {
+    return valueOf(this.<T>visit(done -> readFresh(trees, query, done)).join());
+  }
+
+  /** A short read, in the credential's turn, of what no later entry can change. */
+  public <T> T readAsItStands(Function<LedgerReader, T> query) {
+    Consumer<Consumer<Answer<T>>> inTurn =
+        done ->
+            caller
+                .ledger()
+                .turns()
+                .await(
+                    reply.loop(), caller.quota().requests(), () -> done.accept(caller.read(query)));
+    return valueOf(visit(inTurn).join());
+  }
+
+  private static <T> T valueOf(Answer<T> answer) {
+    return switch (answer) {
       case Answer.Failed<T>(Failure failure) -> throw new ApiException(Refusals.of(failure));
       case Answer.Ok<T>(T value) -> value;
     };

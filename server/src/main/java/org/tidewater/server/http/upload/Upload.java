@@ -22,14 +22,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
-import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.FileReport.Format;
 import org.tidewater.api.json.Wire;
@@ -43,10 +41,7 @@ import org.tidewater.files.instruct.Declared;
 import org.tidewater.files.instruct.FileAnswers;
 import org.tidewater.files.instruct.InstructionFile;
 import org.tidewater.files.instruct.InstructionRow;
-import org.tidewater.files.iso.Sese024;
-import org.tidewater.files.iso.Writer;
 import org.tidewater.ledger.LedgerReader;
-import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.context.TotalsRule;
 import org.tidewater.server.http.caller.Caller;
@@ -58,7 +53,6 @@ import org.tidewater.server.http.side.ByteChunks;
 import org.tidewater.server.http.side.Screening;
 import org.tidewater.server.http.side.SideJob;
 import org.tidewater.server.memory.MemoryBudget;
-import org.tidewater.server.translate.FileRules;
 import org.tidewater.server.translate.PublishedMarket;
 
 /** One instruction file: gathered on the loop, then read, carried out and answered off it. */
@@ -70,12 +64,6 @@ public final class Upload implements Body {
 
   /** The reply to a file that is not well formed. */
   record Malformed(ApiError error, List<Problem> problems) {}
-
-  private static final Problem REFUSED_BEFORE =
-      new Problem(
-          0,
-          "",
-          "this file was refused when you last sent it, and this may be a late copy; to try again, send after_refusal");
 
   private final Request request;
   private final Caller caller;
@@ -115,8 +103,8 @@ public final class Upload implements Body {
             request.choice("decimal_mark", DecimalMark.values()),
             request.choice("date_order", DateOrder.values()),
             Objects.requireNonNullElse(request.parameter("zone", Upload::zone), ZoneOffset.UTC),
-            names(request, "ignore_columns"),
-            names(request, "ignore_elements"),
+            request.names("ignore_columns"),
+            request.names("ignore_elements"),
             request.flag("by_name"));
     totals = totals(request);
     encoding = encoding(request);
@@ -206,7 +194,7 @@ public final class Upload implements Body {
         screening.noteRefusal();
       }
       return format == Format.SESE024
-          ? rejectInIso(e)
+          ? FileRows.rejectInIso(e, reply)
           : () -> reply.json(HttpResponseStatus.BAD_REQUEST, malformed(e.problems()));
     }
     // Joined only now that the rows are garbage.
@@ -225,16 +213,6 @@ public final class Upload implements Body {
     };
   }
 
-  private Runnable rejectInIso(FileException refusal) {
-    ByteChunks advices = new ByteChunks();
-    Writer.many(advices, out -> Sese024.writeMalformed(out, refusal));
-    byte[] body = advices.take();
-    return () -> {
-      reply.headers().setInt(Wire.PROBLEMS_HEADER, refusal.problems().size());
-      reply.bytes(HttpResponseStatus.BAD_REQUEST, contentType(), body);
-    };
-  }
-
   /** Takes the content, so that it is garbage once it has been read. */
   private HttpHeaders answer(AtomicReference<byte[]> content, Screening screening, ByteChunks out) {
     SideJob sideJob = screening.job();
@@ -243,39 +221,23 @@ public final class Upload implements Body {
             totals,
             encoding,
             (rule != null ? rule : sideJob.read(LedgerReader::totalsRule)).required());
+    FileRows steps = new FileRows(screening, firstCopyMillis);
     List<InstructionRow> rows =
-        AliasSearch.resolve(
+        steps.read(rules ->
             InstructionFile.read(
                 "file",
                 Objects.requireNonNull(content.getAndSet(new byte[0])),
                 conventions,
                 declared,
-                new FileRules(
-                    caller.instruments(),
-                    caller.rulebook().calendar(),
-                    account -> startsAnother(account, sideJob),
-                    () -> sideJob.read(LedgerReader::directory)),
-                room.maxRows()),
-            caller.confine("account", null),
-            caller.instruments(),
-            sideJob);
+                rules,
+                room.maxRows()));
     FileClaims claims =
         request.endpoint() == Endpoint.CLAIM_FILE
             ? new FileClaims(rows, commands, caller.instruments())
             : null;
-    FileSubmission submission =
-        new FileSubmission(
-            caller,
-            sideJob,
-            claims == null ? rows : claims.rows(),
-            claims == null ? commands::apply : claims::of,
-            firstCopyMillis,
-            () -> {
-              if (screening.wasRefused()) {
-                throw new FileException("file", List.of(REFUSED_BEFORE));
-              }
-            });
-    FileAnswers answers = dryRun ? submission.rehearse() : carryOut(submission);
+    List<InstructionRow> sent = claims == null ? rows : claims.rows();
+    Function<InstructionRow, Command.Request> requests = claims == null ? commands::apply : claims::of;
+    FileAnswers answers = dryRun ? steps.rehearse(sent, requests) : steps.carryOut(sent, requests);
     answers.write(format, out, new PublishedMarket(caller.rulebook()));
     return new DefaultHttpHeaders()
         .setInt(Wire.ACCEPTED_HEADER, answers.accepted())
@@ -284,20 +246,6 @@ public final class Upload implements Body {
         .setInt(Wire.NOT_FOUND_HEADER, answers.notFound())
         .setInt(Wire.ENDED_HEADER, answers.ended())
         .setInt(Wire.IN_DOUBT_HEADER, answers.inDoubt());
-  }
-
-  /** Once a row may have gone, no error may say that nothing was done. */
-  private FileAnswers carryOut(FileSubmission submission) {
-    try {
-      return submission.carryOut();
-    } catch (ApiException | CompletionException e) {
-      ApiError error = ApiException.errorOf(e);
-      if (error == null) {
-        throw e;
-      }
-      throw new ApiException(
-          ErrorCode.UNKNOWN_OUTCOME, null, error.message() + "; some rows may have been accepted");
-    }
   }
 
   private CharSequence contentType() {
@@ -316,11 +264,6 @@ public final class Upload implements Body {
             null,
             "nothing in this copy of the file was carried out: " + problems.getFirst() + more),
         problems);
-  }
-
-  private static List<String> names(Request request, String parameter) {
-    return Objects.requireNonNullElse(
-        request.parameter(parameter, names -> List.of(names.split(",", -1))), List.of());
   }
 
   private static Map<Total, BigDecimal> totals(Request request) {
@@ -345,13 +288,5 @@ public final class Upload implements Body {
     } catch (DateTimeException e) {
       throw new IllegalArgumentException("must be a zone such as Europe/London", e);
     }
-  }
-
-  /** In their order, such an account comes next. */
-  private boolean startsAnother(AccountPath account, SideJob sideJob) {
-    return sideJob
-        .read(ledger -> ledger.accounts(caller.confine("account", null), account, 1))
-        .stream()
-        .anyMatch(next -> next.value().startsWith(account.value()));
   }
 }
