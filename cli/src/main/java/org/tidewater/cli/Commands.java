@@ -11,6 +11,7 @@ import org.tidewater.cli.client.AllegementsCommand;
 import org.tidewater.cli.client.AmendCommand;
 import org.tidewater.cli.client.BalancesCommand;
 import org.tidewater.cli.client.CancelCommand;
+import org.tidewater.cli.client.ChangesCommand;
 import org.tidewater.cli.client.ClaimCommand;
 import org.tidewater.cli.client.CounterpartyCommand;
 import org.tidewater.cli.client.CredentialCommand;
@@ -119,6 +120,7 @@ final class Commands {
                   LookupCommand.class,
                   InstructionsCommand.class,
                   FollowCommand.class,
+                  ChangesCommand.class,
                   HoldCommand.class,
                   ReleaseCommand.class,
                   PrioritiseCommand.class,

@@ -56,6 +56,7 @@ import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
+import org.tidewater.ledger.view.Change;
 import org.tidewater.ledger.view.Directory;
 import org.tidewater.ledger.view.Events;
 import org.tidewater.ledger.view.Exposure;
@@ -139,7 +140,7 @@ public final class Ledger implements StateMachine {
 
   @Override
   public long digest() {
-    return parts.digest.value() ^ parts.context.settingsDigest();
+    return parts.digest.value() ^ parts.context.settingsDigest() ^ parts.parties.feeds().digest();
   }
 
   @Override
@@ -511,6 +512,16 @@ public final class Ledger implements StateMachine {
     Map<Series, FrozenTape> tapes = parts.archive.tapes();
     tapes.put(Series.POSTINGS, parts.journal.freeze().tape());
     return tapes;
+  }
+
+  @Override
+  public Change.Page changes(ClientId client, long after, int limit) {
+    return parts.parties.feeds().after(client, after, limit);
+  }
+
+  @Override
+  public long newsCount() {
+    return outcomeCount() + parts.parties.feeds().added();
   }
 
   @Override

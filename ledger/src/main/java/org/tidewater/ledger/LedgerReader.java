@@ -43,6 +43,7 @@ import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
+import org.tidewater.ledger.view.Change;
 import org.tidewater.ledger.view.Directory;
 import org.tidewater.ledger.view.Events;
 import org.tidewater.ledger.view.Exposure;
@@ -248,7 +249,12 @@ public interface LedgerReader {
   /** The journal with the balances at its end. It returns at once. */
   Export export();
 
-  /** Grows with every outcome of any client: a cheap way to see that there are new events. */
+  /** The first few of a client's changes that follow that number, or with -1 the oldest kept. */
+  Change.Page changes(ClientId client, long after, int limit);
+
+  /** Grows with every outcome or change of any client: a cheap way to see that a stream has more. */
+  long newsCount();
+
   long outcomeCount();
 
   /** For status calls. {@code wallMillis} judges what is overdue. */

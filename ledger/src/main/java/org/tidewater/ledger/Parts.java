@@ -154,7 +154,7 @@ final class Parts {
             journal.sections(),
             List.of(context.seals().ticketMarks(), suspense.section(), lostWork.section()),
             rebuild.sections(),
-            List.of(reception.pools().section()))
+            List.of(reception.pools().section(), parties.feeds().section()))
         .flatMap(List::stream)
         .toList();
   }

@@ -209,9 +209,9 @@ class PoolsTest extends LostSpanFixture {
   @Test
   void aPartIsCancelledAloneOnlyUntilItsBlockOpens() {
     send(part("wrong", OTHER, 29, 3));
+    send(new Command.Cancel(CLIENT, new Reference("wrong")));
     send(changed(part("a", THIRD, 6, 3), LostSpanFixture::held));
     assertRefused(new Control.Hold(CLIENT, POOL, false), Refusal.POOL_INCOMPLETE);
-    send(new Command.Cancel(CLIENT, new Reference("wrong")));
     send(part("right", OTHER, 30, 3));
     send(part("c", TestNetwork.MAIN, 4, 3));
     sell();

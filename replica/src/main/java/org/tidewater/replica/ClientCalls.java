@@ -242,8 +242,8 @@ final class ClientCalls {
   void tell() {
     reads.finishThrough(member.appliedIndex());
     member.gate().releaseLodged();
-    if (member.ledger().outcomeCount() != notifiedOutcomes && member.fitness().isCaughtUp()) {
-      notifiedOutcomes = member.ledger().outcomeCount();
+    if (member.ledger().newsCount() != notifiedOutcomes && member.fitness().isCaughtUp()) {
+      notifiedOutcomes = member.ledger().newsCount();
       eventListeners.forEach(loop.later());
     }
     if (member.raft().leader() != notifiedLeader) {

@@ -192,6 +192,11 @@ public final class FileClient {
             .toString());
   }
 
+  /** A page of the {@linkplain ChangeClient changes} after that number, or null for the oldest. */
+  public CompletableFuture<Answer> changes(@Nullable Long after) {
+    return get(new Query("changes").with("after", after).with("iso", true).toString());
+  }
+
   /**
    * A semt.002. {@code options} are the endpoint's parameters. {@link SnapshotClient#holdings}
    * streams one of any size.

@@ -206,9 +206,18 @@ public final class LedgerClient implements AutoCloseable {
    * Gives the listener every outcome that follows the event numbered {@code after}, or 0 for all.
    */
   public Subscription follow(long after, Consumer<Outcome> listener) {
-    Subscription subscription = new Subscription(session, after, listener);
+    return follow(after, Subscription.Kind.ofOutcomes(listener));
+  }
+
+  Subscription follow(long after, Subscription.Kind kind) {
+    Subscription subscription = new Subscription(session, after, kind);
     session.loop().execute(subscription::open);
     return subscription;
+  }
+
+  /** Each change of status, for a client that asks. */
+  public ChangeClient changes() {
+    return new ChangeClient(this);
   }
 
   public CompletableFuture<BalancePage> balances(BalanceRequest request) {

@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
@@ -27,10 +29,27 @@ public final class Subscription implements AutoCloseable {
   /** By then a replica has proved its books fresh or hung up, so one with no event is idle. */
   private static final long OVERLAP_MILLIS = 5_000;
 
-  private static final int MAX_LINE_BYTES = 4 << 10;
+  /** One numbered item of a stream, and the call that gives it to the listener. */
+  record Item(long number, Runnable telling) {}
+
+  /**
+   * A kind of stream.
+   *
+   * @param readers gives each connection its own reader, which is given whole lines
+   */
+  record Kind(String path, int maxLineBytes, Supplier<Function<String, List<Item>>> readers) {
+    static Kind ofOutcomes(Consumer<Outcome> listener) {
+      Function<String, List<Item>> reader =
+          lines ->
+              OutcomeRows.read(lines).stream()
+                  .map(outcome -> new Item(outcome.event(), () -> listener.accept(outcome)))
+                  .toList();
+      return new Kind("events/stream?rows=true", 4 << 10, () -> reader);
+    }
+  }
 
   private final Session session;
-  private final Consumer<Outcome> listener;
+  private final Kind kind;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private volatile long last;
   private @Nullable Stream stream;
@@ -40,10 +59,10 @@ public final class Subscription implements AutoCloseable {
 
   private int failedAttempts;
 
-  Subscription(Session session, long after, Consumer<Outcome> listener) {
+  Subscription(Session session, long after, Kind kind) {
     this.session = session;
     this.last = after;
-    this.listener = listener;
+    this.kind = kind;
   }
 
   /** The number of the last event that the listener took. */
@@ -73,7 +92,7 @@ public final class Subscription implements AutoCloseable {
       return;
     }
     session.subscriptions().add(this);
-    FullHttpRequest request = session.request("events/stream?rows=true", null);
+    FullHttpRequest request = session.request(kind.path, null);
     request.headers().add(Wire.LAST_EVENT_HEADER, last);
     stream = new Stream(session.current(), session.connectStream());
     stream.connection.send(request, stream);
@@ -136,6 +155,7 @@ public final class Subscription implements AutoCloseable {
     /** What has come of the next line. */
     private final ByteBuf unread = Unpooled.buffer();
 
+    private final Function<String, List<Item>> reader = kind.readers.get();
     private boolean begun;
     private long seen = last;
 
@@ -164,16 +184,16 @@ public final class Subscription implements AutoCloseable {
     void onPiece(ByteBuf content) {
       unread.writeBytes(content);
       int whole = unread.forEachByteDesc(ByteProcessor.FIND_LF) + 1;
-      List<Outcome> outcomes = OutcomeRows.read(unread.readString(whole, UTF_8));
+      List<Item> items = reader.apply(unread.readString(whole, UTF_8));
       unread.discardReadBytes();
-      for (Outcome outcome : outcomes) {
+      for (Item item : items) {
         if (!ended.isDone()) {
-          deliver(outcome);
+          deliver(item);
         }
       }
-      if (unread.readableBytes() > MAX_LINE_BYTES) {
+      if (unread.readableBytes() > kind.maxLineBytes) {
         throw new IllegalStateException("a line is too long"); // This drops the connection.
-      } else if (!outcomes.isEmpty()) {
+      } else if (!items.isEmpty()) {
         takeOver();
       }
     }
@@ -221,15 +241,15 @@ public final class Subscription implements AutoCloseable {
       }
     }
 
-    private void deliver(Outcome outcome) {
+    private void deliver(Item item) {
       try {
-        if (outcome.event() != seen + 1
-            && outcome.event() <= Math.max(seen, LEAST_AFTER_A_RESTORE)) {
-          throw new IllegalStateException("event " + outcome.event() + " followed event " + seen);
+        if (item.number != seen + 1
+            && item.number <= Math.max(seen, LEAST_AFTER_A_RESTORE)) {
+          throw new IllegalStateException("event " + item.number + " followed event " + seen);
         }
-        seen = outcome.event();
+        seen = item.number;
         if (seen > last) {
-          listener.accept(outcome);
+          item.telling.run();
           last = seen;
         }
       } catch (Throwable e) {

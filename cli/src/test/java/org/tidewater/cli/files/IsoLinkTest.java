@@ -10,19 +10,15 @@ import static org.tidewater.cli.live.LiveNetwork.CASH;
 import static org.tidewater.cli.live.LiveNetwork.SHARES;
 
 import java.io.IOException;
-import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import javax.xml.parsers.DocumentBuilderFactory;
-import javax.xml.xpath.XPathFactory;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -42,7 +38,6 @@ import org.tidewater.cli.live.LiveNetwork;
 import org.tidewater.cli.local.NodeProcess;
 import org.tidewater.files.iso.Writer;
 import org.tidewater.protocol.value.LedgerName;
-import org.xml.sax.InputSource;
 import org.xml.sax.SAXException;
 
 /** A back office's conversation with a running network. Every answer is held to its schema. */
@@ -54,36 +49,6 @@ class IsoLinkTest {
   @TempDir static Path folder;
   @AutoClose private static LiveNetwork live;
   private static LocalDate later;
-
-  /** One message that the ledger wrote. */
-  private record Message(String xml) {
-    /** The text at the first element whose path ends so. */
-    String at(String path) {
-      return evaluate("//" + path);
-    }
-
-    /** The processing status, and its first reason's code. */
-    String status() {
-      return (evaluate("name(//PrcgSts/*)")
-              + " "
-              + at("PrcgSts//*[name()='Cd' or name()='Id'][not(*)]"))
-          .strip();
-    }
-
-    private String evaluate(String expression) {
-      try {
-        return XPathFactory.newDefaultInstance()
-            .newXPath()
-            .evaluate(
-                expression,
-                DocumentBuilderFactory.newDefaultInstance()
-                    .newDocumentBuilder()
-                    .parse(new InputSource(new StringReader(xml))));
-      } catch (Exception e) {
-        throw new AssertionError(xml, e);
-      }
-    }
-  }
 
   @BeforeAll
   static void start() throws IOException, InterruptedException {
@@ -215,11 +180,33 @@ class IsoLinkTest {
         List.of(
             cancel("unread") + "<Document",
             cancel("unread") + header,
-            cancel("unread") + instruction("new", SHARES.code()),
+            cancel("unread") + instruction("new", "XS0000000010"),
             "<All><NbOfTxs>2</NbOfTxs>" + cancel("unread") + "</All>")) {
       assertThat(live.fail("send --ledger alder", write(file))).contains("nothing in this file");
     }
     assertThat(stateOf(ALDER, "unread").status()).isEqualTo(InstructionStatus.PENDING);
+  }
+
+  @Test
+  void oneFileInstructsAndControlsInOrderAndCanBeSentAgain() throws Exception {
+    String first = instruction("mixed", SHARES.code());
+    String second = instruction("mixed-2", SHARES.code()).replace(">7<", ">8<");
+    String file =
+        "<All><NbOfTxs>6</NbOfTxs><CtrlSum>141</CtrlSum>"
+            + (query("mixed") + first + modify("x-1", "mixed", HOLD) + second + cancel("mixed-2"))
+            + (query("mixed") + "</All>");
+
+    List<Message> answers = send(file);
+
+    assertThat(answers)
+        .map(Message::status)
+        .containsExactly("Prtry QRJT", "AckdAccptd", "Cmpltd", "AckdAccptd", "Canc CANI", "AckdAccptd");
+    assertThat(answers.getLast().at("SttlmSts//Cd/Cd")).isEqualTo("PREA");
+    assertThat(send(file))
+        .map(Message::status)
+        .containsExactly("AckdAccptd", "AckdAccptd", "Cmpltd", "Canc CANI", "Canc CANI", "AckdAccptd");
+    assertThat(live.fail("send --ledger alder", write(file.replace("141", "142"))))
+        .contains("nothing in this file");
   }
 
   @Test
@@ -260,7 +247,7 @@ class IsoLinkTest {
     assertThat(live.fail("instruct --ledger alder --out", answer.toString(), write(file)))
         .contains("nothing in it was carried out");
 
-    List<Message> advices = valid(Files.readString(answer));
+    List<Message> advices = Message.allIn(Files.readString(answer));
     assertThat(advices)
         .map(one -> one.at("AcctOwnrTxId") + " " + one.status())
         .containsExactly("first Prtry RTRY", "second Rjctd DSEC", "third Prtry RTRY");
@@ -273,7 +260,7 @@ class IsoLinkTest {
         .hasMessageContainingAll("malformed_request", "row 2, isin");
 
     live.fail("instruct --ledger alder --out", answer.toString(), write("<Document>\u0001"));
-    assertThat(valid(Files.readString(answer)))
+    assertThat(Message.allIn(Files.readString(answer)))
         .map(one -> one.at("AcctOwnrTxId") + " " + one.status())
         .containsExactly("NONREF Rjctd OTHR");
   }
@@ -294,7 +281,7 @@ class IsoLinkTest {
     awaitSettled(BIRCH, "block");
     awaitSettled(ALDER, "block");
 
-    List<Message> parts = valid(live.succeed("advice --ledger birch --confirmation block"));
+    List<Message> parts = Message.allIn(live.succeed("advice --ledger birch --confirmation block"));
 
     assertThat(parts)
         .map(one ->
@@ -310,8 +297,8 @@ class IsoLinkTest {
     assertThat(parts)
         .map(one -> one.at("PoolId") + " " + one.at("DlvrgSttlmPties//Nm"))
         .containsOnly("block alder");
-    assertThat(valid(live.succeed("advice --ledger birch --after 0"))).containsSequence(parts);
-    assertThat(valid(live.succeed("advice --ledger alder --confirmation block")))
+    assertThat(Message.allIn(live.succeed("advice --ledger birch --after 0"))).containsSequence(parts);
+    assertThat(Message.allIn(live.succeed("advice --ledger alder --confirmation block")))
         .map(one ->
             String.join(
                 " ", one.at("CmonId"), one.at("TradDt/Dt/Dt"), one.at("RcvgSttlmPties//Nm")))
@@ -339,7 +326,7 @@ class IsoLinkTest {
             .leg(CASH, 100_00, ACCOUNT));
     awaitSettled(BIRCH, "pooled");
 
-    assertThat(valid(live.succeed("advice --ledger birch --confirmation pooled")))
+    assertThat(Message.allIn(live.succeed("advice --ledger birch --confirmation pooled")))
         .map(one -> one.at("CshAcct/Prtry") + " " + one.at("SttldAmt/Amt"))
         .containsExactly(ACCOUNT + " 33.34", ACCOUNT + " 66.66");
   }
@@ -360,7 +347,7 @@ class IsoLinkTest {
         () -> live.succeed("allegements --ledger alder --iso").contains("2026-12-02"));
 
     Message alleged =
-        valid(live.succeed("allegements --ledger alder --iso")).stream()
+        Message.allIn(live.succeed("allegements --ledger alder --iso")).stream()
             .filter(one -> one.at("TradDt/Dt/Dt").equals("2026-12-02"))
             .findAny()
             .orElseThrow();
@@ -386,7 +373,7 @@ class IsoLinkTest {
     LiveNetwork.await(
         "birch hears", () -> live.succeed("allegements --ledger birch --iso").contains(">4321<"));
 
-    assertThat(valid(live.succeed("allegements --ledger birch --iso")))
+    assertThat(Message.allIn(live.succeed("allegements --ledger birch --iso")))
         .map(one -> one.at("Unit") + " " + one.at("SttlmDt/DtCd/Prtry/Id"))
         .contains("4321 UKWN");
   }
@@ -410,20 +397,11 @@ class IsoLinkTest {
 
   private static List<Message> send(LedgerName ledger, String... messages) throws Exception {
     CommandRun run = live.run("send --ledger " + ledger, write(String.join("", messages)));
-    List<Message> answers = valid(run.out());
+    List<Message> answers = Message.allIn(run.out());
     boolean refuses =
         answers.stream().anyMatch(one -> one.status().matches("Rjctd.*|Dnd.*|.*QRJT"));
     assertThat(run.exitCode()).as(run.err()).isEqualTo(refuses ? 1 : 0);
     return answers;
-  }
-
-  private static List<Message> valid(String file) throws Exception {
-    List<Message> messages = new ArrayList<>();
-    for (String xml : Writer.messagesOf(file)) {
-      IsoSchemas.validate(xml);
-      messages.add(new Message(xml));
-    }
-    return messages;
   }
 
   private static String cancel(String reference) {
@@ -434,7 +412,7 @@ class IsoLinkTest {
             .formatted(reference));
   }
 
-  private static String query(String reference) {
+  static String query(String reference) {
     return document(
         "sese.021.001.06",
         "SctiesTxStsQry",
@@ -470,7 +448,7 @@ class IsoLinkTest {
             .formatted(reference, later, isin, ACCOUNT));
   }
 
-  private static String document(String version, String root, String content) {
+  static String document(String version, String root, String content) {
     return "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:%s'><%s>%s</%s></Document>\n"
         .formatted(version, root, content, root);
   }

@@ -35,7 +35,8 @@ public final class EventLog {
     this.pageBytes = pageBytes;
   }
 
-  long base() {
+  /** No number above this was given out before the latest restore. */
+  public long base() {
     return base;
   }
 

@@ -30,6 +30,7 @@ public sealed interface Command {
           Command.Invalid,
           Command.TurnedAway,
           Command.UseUp,
+          Command.Watch,
           Command.Admit,
           Command.RaiseLimit,
           Command.RequireTotals,
@@ -158,6 +159,13 @@ public sealed interface Command {
    * that lets the request act can refuse it.
    */
   record UseUp(ClientId client, String digest) implements Request {}
+
+  /**
+   * A client starts or stops the feed of its changes of status.
+   *
+   * @param revision of that feed, as the sender last saw it
+   */
+  record Watch(ClientId client, boolean isOn, Revision revision) implements Request {}
 
   /** Ends an instruction now if it holds no lock, and otherwise if its attempt fails. */
   record Cancel(ClientId client, Reference reference) implements Control {}

@@ -60,6 +60,10 @@ public final class CommandCodec {
         used.client().write(out.writeByte(48));
         out.writeString(used.digest());
       }
+      case Command.Watch(var client, boolean isOn, var revision) -> {
+        client.write(out.writeByte(49));
+        revision.write(out.writeBoolean(isOn));
+      }
       case Control control -> ControlCodec.write(control, out.writeByte(3));
       case Access access -> AccessCodec.write(access, out.writeByte(ACCESS));
       case Command.ClearAlarms clear -> clear.revision().write(out.writeByte(4));
@@ -190,6 +194,7 @@ public final class CommandCodec {
       case 13 -> new Command.Invalid(ClientId.read(in), Reference.read(in));
       case 47 -> new Command.TurnedAway(ClientId.read(in), in.readString(), in.readInt());
       case 48 -> new Command.UseUp(ClientId.read(in), in.readString());
+      case 49 -> new Command.Watch(ClientId.read(in), in.readBoolean(), Revision.read(in));
       case 3 -> ControlCodec.read(in);
       case ACCESS -> AccessCodec.read(in);
       case 4 -> new Command.ClearAlarms(Revision.read(in));

@@ -45,5 +45,6 @@ public enum Field {
   EDITION,
   DECIMALS,
   KIND,
-  POOL
+  POOL,
+  CHANGES_REVISION
 }

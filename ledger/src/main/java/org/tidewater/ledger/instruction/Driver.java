@@ -10,6 +10,9 @@ public interface Driver {
   /** Whatever it waited for has come, or it may have lost its funds. */
   void resume(InstructionRow row);
 
+  /** Its client may want to hear of a change that moves it nowhere. */
+  void changed(InstructionRow row);
+
   /** Withdraws its EXPECT, if it has one out. */
   void withdraw(InstructionRow row);
 }

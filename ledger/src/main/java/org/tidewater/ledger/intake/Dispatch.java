@@ -19,6 +19,7 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.feed.Feeds;
 import org.tidewater.ledger.gazette.Publisher;
 import org.tidewater.ledger.liquidity.Allocator;
 import org.tidewater.ledger.operate.Restrictions;
@@ -47,7 +48,8 @@ public record Dispatch(
     PastRefusals refusals,
     AccessChanges access,
     Intake intake,
-    Controls controls) {
+    Controls controls,
+    Feeds feeds) {
   Result carryOut(Command.Request request, @Nullable Grant signer) {
     return switch (request) {
       case Command.Open open -> open(open.account());
@@ -56,6 +58,7 @@ public record Dispatch(
       case Command.Invalid _ -> new Result.Refused(Refusal.INVALID_ITEM, Field.NONE);
       case Command.TurnedAway refused -> remember(refused);
       case Command.UseUp used -> refusals.note(used);
+      case Command.Watch change -> feeds.change(change);
       case Command.Admit admit -> admit(admit.child());
       case Carding.Revoke revoke -> refusals.guard(revoke, () -> counterparties.change(revoke));
       case Carding.Add add when !counterparties.trusts(add.card()) ->

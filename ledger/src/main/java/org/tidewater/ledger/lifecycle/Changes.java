@@ -35,6 +35,7 @@ public record Changes(
       cancelAlone(row);
     } else if (row.hasListing()) {
       row.askToCancel();
+      driver.changed(row);
       naming.matching().cancel(row.number());
       if (!row.isMatched() && row.isOpen() && !row.hold().outlastsAnApproval()) {
         setHold(row, row.hold().heldBy(sender));

@@ -3,6 +3,8 @@ package org.tidewater.ledger.matching;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Allegement;
 import org.tidewater.ledger.command.Field;
@@ -15,6 +17,11 @@ import org.tidewater.protocol.value.SettlementDate;
 public final class Allegements {
   /** A wrong ISIN puts a trade's two halves far apart in the index. */
   private static final int NEIGHBOURS_OF_AN_ACCEPTANCE = 1_000;
+
+  private static final int MOST_ALIKE = 16;
+
+  /** An allegement that {@code comes}, or else goes. */
+  public record Stir(long id, int pair, MatchTerms terms, long listedMillis, boolean comes) {}
 
   private final Counterparties counterparties;
   private final Listings listings;
@@ -78,6 +85,31 @@ public final class Allegements {
         .limit(limit)
         .map(one -> nearMisses.allegementOf(one, resemblesOwn(one, TermsIndex.NEIGHBOURS)))
         .toList();
+  }
+
+  /** With null, nobody is told any more. */
+  public void listen(@Nullable Consumer<Stir> listener) {
+    listings.listen(listener);
+  }
+
+  public @Nullable Allegement find(int pair, long id) {
+    Listing one = listings.allegement(pair, id);
+    return one == null ? null : nearMisses.allegementOf(one, resemblesOwn(one, TermsIndex.NEIGHBOURS));
+  }
+
+  public Allegement viewOf(Stir gone) {
+    return new Allegement(
+        gone.id(), counterparties.get(gone.pair()).name(), gone.terms(), gone.listedMillis(), false);
+  }
+
+  /** The oldest unmatched instructions here of which it may be, or have been, the near miss. */
+  public LongStream partiesLike(Stir theirs) {
+    return listings.unmatched().stream()
+        .flatMap(own -> nearMisses.candidates(theirs.pair(), theirs.terms(), own))
+        .mapToLong(Listing::party)
+        .sorted()
+        .distinct()
+        .limit(MOST_ALIKE);
   }
 
   public NearMisses nearMisses() {

@@ -49,6 +49,7 @@ final class Listings {
   private final Counts theirs = new Counts();
 
   private long lastNumber;
+  private @Nullable Consumer<Allegements.Stir> listener;
 
   Listings(Context context, Fit fit) {
     this.context = context;
@@ -126,6 +127,7 @@ final class Listings {
     }
     if (listing.state() == State.ALLEGED) {
       allegedByNumber.put(listing.number(), listing.slot());
+      stir(listing, true);
     }
     setTimer(listing);
   }
@@ -178,11 +180,23 @@ final class Listings {
     }
     if (listing.state() == State.ALLEGED) {
       allegedByNumber.remove(listing.number());
+      stir(listing, false);
     }
     timers.clear(listing.slot());
   }
 
   /** No note names an open taker, except by the first word of its hash. */
+  void listen(@Nullable Consumer<Allegements.Stir> next) {
+    listener = next;
+  }
+
+  private void stir(Listing one, boolean comes) {
+    if (listener != null) {
+      listener.accept(
+          new Allegements.Stir(one.number(), one.pair(), one.terms(), one.listedMillis(), comes));
+    }
+  }
+
   static boolean isOpenTaker(Listing listing) {
     return listing.state() == State.OPEN && !listing.isIssuer();
   }

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Allegement;
 import org.tidewater.ledger.command.Field;
@@ -87,6 +88,13 @@ public final class NearMisses {
       stripped /= 10;
     }
     return more - less <= more / 10 || stripped == less;
+  }
+
+  Stream<Listing> candidates(int pair, MatchTerms theirs, TermsIndex own) {
+    return Stream.concat(
+        own.namesakes(pair, theirs).stream(),
+        own.neighbours(pair, theirs, TermsIndex.NEIGHBOURS, sieveFor(theirs)).stream()
+            .filter(one -> isNear(one.terms(), theirs, fit.differences(one.terms(), theirs))));
   }
 
   /** Whether one of these, which is no acceptance of another, may be meant as its other side. */

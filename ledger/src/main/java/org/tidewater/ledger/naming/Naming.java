@@ -310,6 +310,7 @@ public final class Naming implements Principals {
     InstructionRow row = table.get(party);
     boolean hasTheTerms = row.pairing() == Pairing.PAIRED;
     row.become(Pairing.MATCHED);
+    driver.changed(row);
     if (!hasTheTerms) {
       paired(party, hash, agreed);
     }
@@ -373,7 +374,9 @@ public final class Naming implements Principals {
 
   @Override
   public void counterpartyCancels(long party) {
-    table.get(party).noteCounterpartysCancel();
+    InstructionRow row = table.get(party);
+    row.noteCounterpartysCancel();
+    driver.changed(row);
   }
 
   @Override

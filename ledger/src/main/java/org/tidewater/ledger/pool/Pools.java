@@ -79,7 +79,7 @@ public final class Pools {
   public Result serve(Command.Request request, Sender sender) {
     Result own = null;
     if (request instanceof Command.Instruct sent) {
-      own = Pooling.poolOf(sent.order()) != null ? take(sent, sender) : ifIdOfAPool(sent);
+      own = Pooling.poolOf(sent.order()) != null || ifIdOfAPool(sent) != null ? take(sent, sender) : null;
     } else if (table.wasEverUsed() && request instanceof Control control) {
       own = control(control, sender);
     }
@@ -127,6 +127,7 @@ public final class Pools {
         : new Result.Accepted(known, false);
   }
 
+  /** For a part, or for another instruction under a waiting pool's id, which is refused. */
   private Result take(Command.Instruct part, Sender sender) {
     archive.seed(part.entropy());
     Result result = clerk.rehearse(part, context.nowMillis());
@@ -265,9 +266,6 @@ public final class Pools {
   private void endPart(WaitingPool pool, Command.Instruct part, Status status) {
     record(pool, part, status);
     table.remove(pool, part);
-    if (pool.size() == 0) {
-      close(pool);
-    }
   }
 
   private void record(WaitingPool pool, Command.Instruct some, Status status) {
@@ -282,8 +280,9 @@ public final class Pools {
     }
     WaitingPool pool = table.firstToEnd();
     if (isLost()) {
-      // Its block may have settled in the books that were lost, so its id stays free for a claim.
+      // Its block may have settled in the books that were lost, so its id gets no outcome.
       pool.parts().forEach(part -> endPart(pool, part, Status.LOST));
+      close(pool);
     } else {
       endWhole(pool, Status.EXPIRED);
     }

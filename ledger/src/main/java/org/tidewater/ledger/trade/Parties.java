@@ -19,11 +19,14 @@ import org.tidewater.ledger.book.HoldingLookahead;
 import org.tidewater.ledger.calendar.Days;
 import org.tidewater.ledger.calendar.HeardDates;
 import org.tidewater.ledger.calendar.Wakeups;
+import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
+import org.tidewater.ledger.feed.Feeds;
 import org.tidewater.ledger.funding.InstructionClaimants;
 import org.tidewater.ledger.funding.Readiness;
 import org.tidewater.ledger.gazette.Publisher;
@@ -55,6 +58,7 @@ import org.tidewater.ledger.liquidity.Allocator;
 import org.tidewater.ledger.listing.InstructionViews;
 import org.tidewater.ledger.listing.LockLister;
 import org.tidewater.ledger.listing.OpenWorkLister;
+import org.tidewater.ledger.matching.Allegements;
 import org.tidewater.ledger.naming.Guesses;
 import org.tidewater.ledger.naming.Naming;
 import org.tidewater.ledger.naming.Revocations;
@@ -109,6 +113,7 @@ public final class Parties {
   private final Reception reception;
   private final LostWork lostWork;
   private final Precautions precautions;
+  private final Feeds feeds;
 
   public Parties(
       Context context,
@@ -128,6 +133,8 @@ public final class Parties {
     credentials = new Credentials(context, this::hasInstructed);
     Oversight oversight =
         new Oversight(context, journal, credentials, this::isSoAlready, this::reception);
+
+    feeds = new Feeds(context, book, archive, credentials, new FeedsBooks());
 
     // Rows.
     Driver driver = new LateDriver();
@@ -236,7 +243,7 @@ public final class Parties {
             naming,
             revocations,
             departures);
-    advance = phases::advance;
+    advance = driver::advance;
     Changes changes =
         new Changes(context, timers, footprint, allocator, readiness, naming, revocations, driver);
 
@@ -295,7 +302,8 @@ public final class Parties {
             refusals,
             new AccessChanges(credentials, refusals),
             intake,
-            controls);
+            controls,
+            feeds);
     reception =
         new Reception(
             context,
@@ -318,18 +326,57 @@ public final class Parties {
   private final class LateDriver implements Driver {
     @Override
     public void advance(InstructionRow row) {
+      changed(row);
       phases.advance(row);
     }
 
     @Override
     public void resume(InstructionRow row) {
+      changed(row);
       phases.resume(row);
+    }
+
+    @Override
+    public void changed(InstructionRow row) {
+      touch(row);
     }
 
     @Override
     public void withdraw(InstructionRow row) {
       sponsorship.attempts().withdraw(row);
     }
+  }
+
+  private void touch(InstructionRow row) {
+    if (feeds.isOn() && feeds.isOnFor(row.client())) {
+      feeds.touch(row.client(), row.reference());
+    }
+  }
+
+  private final class FeedsBooks implements Feeds.Books {
+    @Override
+    public @Nullable Instruction lookUp(ClientId client, Reference reference, Abridgement how) {
+      Instruction found =
+          table.find(client, reference) == null ? null : reception.lookUp(client, reference, how);
+      return found == null ? null : reception.withNearMiss(client, found, credentials.subtreeOf(client));
+    }
+
+    @Override
+    public void touch(long party) {
+      InstructionRow row = table.find(party);
+      if (row != null) {
+        Parties.this.touch(row);
+      }
+    }
+
+    @Override
+    public Allegements allegements() {
+      return naming.matching().allegements();
+    }
+  }
+
+  public Feeds feeds() {
+    return feeds;
   }
 
   private boolean hasInstructed(ClientId client) {
@@ -406,7 +453,7 @@ public final class Parties {
   }
 
   public long heapBytes() {
-    return footprint.heapBytes() + naming.matching().heapBytes();
+    return footprint.heapBytes() + naming.matching().heapBytes() + feeds.heapBytes();
   }
 
   /** The sum of their orders' weights. */
@@ -437,6 +484,7 @@ public final class Parties {
 
   public void endEntry() {
     timers.endEntry();
+    feeds.endEntry();
   }
 
   public long nextTimerMillis() {

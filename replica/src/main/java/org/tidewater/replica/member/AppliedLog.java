@@ -115,7 +115,7 @@ final class AppliedLog {
   }
 
   private void apply(Entry entry) {
-    long outcomes = ledger.outcomeCount();
+    long outcomes = ledger.newsCount();
     EntryBody.apply(
         entry.body(),
         ledger,
@@ -126,7 +126,7 @@ final class AppliedLog {
           }
           listener.applied(submission, results);
         });
-    if (ledger.outcomeCount() != outcomes) {
+    if (ledger.newsCount() != outcomes) {
       raiseMark(entry.position());
     }
     lineage = lineage.advance(applied, entry.position());

@@ -45,6 +45,7 @@ import org.tidewater.server.http.control.UpgradeEndpoints;
 import org.tidewater.server.http.control.Upgrades;
 import org.tidewater.server.http.message.MessageEndpoint;
 import org.tidewater.server.http.read.ActionEndpoint;
+import org.tidewater.server.http.read.ChangeEndpoints;
 import org.tidewater.server.http.read.HistoryEndpoints;
 import org.tidewater.server.http.read.IsoReads;
 import org.tidewater.server.http.read.IsoStatements;
@@ -236,6 +237,10 @@ public final class HttpApi {
       case LOOK_UP -> new LookUps(request, reply).run();
       case EVENTS -> ReadEndpoints.events(request, reply);
       case EVENT_STREAM -> ReadEndpoints.eventStream(request, reply);
+      case CHANGES -> new ChangeEndpoints(request, reply).page();
+      case CHANGE_STREAM -> new ChangeEndpoints(request, reply).stream();
+      case START_CHANGES -> DeskEndpoints.watch(request, true, reply);
+      case STOP_CHANGES -> DeskEndpoints.watch(request, false, reply);
       case BALANCES -> ReadEndpoints.balances(request, reply);
       case BALANCE_TREE -> Overviews.balanceTree(request, reply);
       case SENDERS -> Overviews.senders(request, reply);

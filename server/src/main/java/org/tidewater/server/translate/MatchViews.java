@@ -42,7 +42,7 @@ public final class MatchViews {
         more ? Long.toString(found.get(limit - 1).id()) : null);
   }
 
-  private static Allegement allegement(org.tidewater.ledger.command.Allegement theirs) {
+  static Allegement allegement(org.tidewater.ledger.command.Allegement theirs) {
     MatchTerms terms = theirs.terms();
     Deadline deadline = terms.statedDeadline();
     return new Allegement(

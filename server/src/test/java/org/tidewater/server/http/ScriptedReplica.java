@@ -148,7 +148,7 @@ final class ScriptedReplica implements Replica {
       seenTerm = term;
       leaderListeners.forEach(Runnable::run);
     }
-    long outcomes = locked(Ledger::outcomeCount);
+    long outcomes = locked(Ledger::newsCount);
     if (connected && outcomes != seenOutcomes) {
       seenOutcomes = outcomes;
       listeners.forEach(Runnable::run);

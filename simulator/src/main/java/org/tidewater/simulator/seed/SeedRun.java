@@ -112,6 +112,11 @@ public final class SeedRun {
       SlowParts slow = new SlowParts(slowness);
       counts = counts.plus(runApart(slow.simulation(), "slow parts", slow::run));
     }
+    Dice pools = dice.fork("back office");
+    if (aim.plays(Stage.BACK_OFFICE, pools.percent(20))) {
+      BackOffice office = new BackOffice(pools);
+      counts = counts.plus(runApart(office.simulation(), "back office", office::run));
+    }
     Dice lateness = dice.fork("late copies");
     return aim.plays(Stage.LATE_COPIES, lateness.percent(40))
         ? counts.plus(sendLateCopies(lateness))

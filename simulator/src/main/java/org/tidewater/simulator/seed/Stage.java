@@ -14,6 +14,7 @@ public enum Stage {
   LOST_BOOKS(Map.of()),
   DATED_TRADES(Map.of()),
   HANDED_OVER_NAMES(Map.of()),
+  BACK_OFFICE(Map.of()),
   LATE_COPIES(Map.of()),
   SLOW_PARTS(Map.of());
 
@@ -33,6 +34,7 @@ public enum Stage {
     return this == LOST_BOOKS
         || this == DATED_TRADES
         || this == HANDED_OVER_NAMES
+        || this == BACK_OFFICE
         || this == LATE_COPIES
         || this == SLOW_PARTS;
   }

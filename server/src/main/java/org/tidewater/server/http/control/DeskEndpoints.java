@@ -73,6 +73,13 @@ public final class DeskEndpoints {
     Write.submit(request.caller(), command, reply);
   }
 
+  /** A late copy of a start does no harm, so only a stop names a revision. */
+  public static void watch(Request request, boolean isOn, Reply reply) {
+    Revision seen = isOn ? Revision.ANY : request.revision(Field.CHANGES_REVISION);
+    Caller caller = request.caller();
+    Write.submit(caller, new Command.Watch(caller.client(), isOn, seen), reply);
+  }
+
   public static void list(Request request, Reply reply) {
     Caller caller = request.caller();
     AccountPath account = request.parameter("account", AccountPath::new);

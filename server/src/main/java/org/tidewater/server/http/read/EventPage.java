@@ -97,7 +97,7 @@ final class EventPage {
     }
   }
 
-  private static ApiException forbidden() {
+  static ApiException forbidden() {
     return new ApiException(
         ErrorCode.FORBIDDEN,
         "client",

@@ -3,54 +3,34 @@ package org.tidewater.server.http.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpContent;
-import java.io.OutputStream;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.api.json.Json;
-import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Wire;
-import org.tidewater.api.rows.OutcomeRows;
 import org.tidewater.ledger.command.ClientId;
-import org.tidewater.ledger.view.Notices;
-import org.tidewater.ledger.view.Notices.Notice;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.HttpConnection;
 import org.tidewater.server.http.connection.OpenEndedBody;
 import org.tidewater.server.http.connection.Reply;
-import org.tidewater.server.translate.InstructionViews;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.databind.ObjectWriter;
-import tools.jackson.databind.SequenceWriter;
-import tools.jackson.databind.SerializationFeature;
 
 /**
- * One client's outcomes as server-sent events. It reads the ledger only as fast as the socket
+ * One client's outcomes or changes as server-sent events. It reads the ledger only as fast as the socket
  * drains.
  */
-public final class EventStream implements OpenEndedBody {
+public final class EventStream<T> implements OpenEndedBody {
   /** A write has this many of a backlog, beside as many as have happened since the last. */
   private static final int BACKLOG_PER_WRITE = 500;
 
   private static final int MOST_PER_WRITE = 10_000;
-  private static final ObjectWriter OUTCOME =
-      Json.MAPPER
-          .writerFor(Outcome.class)
-          .withRootValueSeparator("")
-          .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
-
   private static final int MAX_MISSED_HEARTBEATS = 12;
   private static final byte[] HEARTBEAT = ":\n\n".getBytes(UTF_8);
 
   private final Caller caller;
   private final ClientId client;
-  private final boolean inRows;
+  private final EventSource<T> source;
   private final Reply reply;
   private @Nullable HttpConnection connection;
   private boolean confirmed;
@@ -67,8 +47,8 @@ public final class EventStream implements OpenEndedBody {
   private boolean keepsUp;
   private int missedHeartbeats;
 
-  EventStream(Caller caller, ClientId client, long after, boolean inRows, Reply reply) {
-    this.inRows = inRows;
+  EventStream(Caller caller, ClientId client, long after, EventSource<T> source, Reply reply) {
+    this.source = source;
     this.reply = reply;
     this.client = client;
     this.caller = caller;
@@ -107,7 +87,7 @@ public final class EventStream implements OpenEndedBody {
 
   private boolean looksAcceptable() {
     return caller.mayFollow(client, caller.replica().inspect())
-        && readOn(1) instanceof Answer.Ok<Notices>(Notices events)
+        && readOn(1) instanceof Answer.Ok<EventSource.Run<T>>(var events)
         && last <= events.last()
         && !events.expired();
   }
@@ -138,7 +118,7 @@ public final class EventStream implements OpenEndedBody {
    * other.
    */
   private void pump() {
-    if (client.equals(caller.client()) && caller.ledger().streams().leads(client, this, keepsUp)) {
+    if (source.mayLead() && client.equals(caller.client()) && caller.ledger().streams().leads(client, this, keepsUp)) {
       write(0);
       if (keepsUp) {
         return;
@@ -167,15 +147,15 @@ public final class EventStream implements OpenEndedBody {
       return;
     }
     clear();
-    Answer<Notices> answer = readOn(backlog + newEvents());
-    if (!(answer instanceof Answer.Ok<Notices>(Notices events)) || events.expired()) {
+    Answer<EventSource.Run<T>> answer = readOn(backlog + newEvents());
+    if (!(answer instanceof Answer.Ok<EventSource.Run<T>>(var events)) || events.expired()) {
       open.close(); // The client is told why when it resumes.
       return;
     }
-    List<Notice> due = events.notices().stream().takeWhile(one -> one.event() <= cleared).toList();
+    List<T> due = events.items().stream().takeWhile(one -> source.numberOf(one) <= cleared).toList();
     if (!due.isEmpty()) {
-      var _ = open.send(new DefaultHttpContent(encode(due, open.channel().alloc())));
-      last = due.getLast().event();
+      var _ = open.send(new DefaultHttpContent(source.encode(due, open.channel().alloc())));
+      last = source.numberOf(due.getLast());
     }
     keepsUp = last >= Math.min(cleared, events.last());
     if (!keepsUp && backlog > 0) {
@@ -185,7 +165,7 @@ public final class EventStream implements OpenEndedBody {
 
   /** Has the newest events confirmed, and writes again if that takes time. */
   private void clear() {
-    long newest = caller.replica().inspect().events(client, 0, 0).last();
+    long newest = source.newest(caller.replica().inspect());
     newestSeen = newestSeen == Long.MAX_VALUE ? newest : newestSeen;
     if (clearing || newest <= cleared) {
       return;
@@ -211,8 +191,8 @@ public final class EventStream implements OpenEndedBody {
     return since;
   }
 
-  private Answer<Notices> readOn(int limit) {
-    return caller.read(ledger -> ledger.notices(client, last, limit));
+  private Answer<EventSource.Run<T>> readOn(int limit) {
+    return caller.read(ledger -> source.after(ledger, last, limit));
   }
 
   /** After a pause, so that a long backlog cannot keep the loop from its turns. */
@@ -247,24 +227,5 @@ public final class EventStream implements OpenEndedBody {
     } else if (++missedHeartbeats > MAX_MISSED_HEARTBEATS) {
       open.close();
     }
-  }
-
-  private ByteBuf encode(List<Notice> outcomes, ByteBufAllocator allocator) {
-    if (inRows) {
-      return Unpooled.wrappedBuffer(
-          OutcomeRows.write(outcomes.stream().map(InstructionViews::outcome).toList())
-              .getBytes(UTF_8));
-    }
-    ByteBuf bytes = allocator.buffer(128 * outcomes.size());
-    try (JsonGenerator out =
-            OUTCOME.createGenerator((OutputStream) new ByteBufOutputStream(bytes));
-        SequenceWriter values = OUTCOME.writeValues(out)) {
-      for (Notice finished : outcomes) {
-        out.writeRaw("id: " + finished.event() + "\ndata: ");
-        values.write(InstructionViews.outcome(finished));
-        out.writeRaw("\n\n");
-      }
-    }
-    return bytes;
   }
 }

@@ -15,6 +15,7 @@ import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.Wire;
+import org.tidewater.files.iso.Advices;
 import org.tidewater.files.iso.Aliases;
 import org.tidewater.files.iso.Market;
 import org.tidewater.files.iso.Semt002;
@@ -150,19 +151,13 @@ public final class IsoReads {
     reply.ok(new Alias(account, Aliases.of(account)));
   }
 
-  /** Moves, issues and redemptions have no message. */
   private static void advise(Writer out, ClientId client, Instruction outcome, Market market) {
     InstructionState state = InstructionViews.state(client, outcome, outcome.finishedMillis());
-    if (Sese025.confirms(state)) {
-      Sese025.write(out, state, market);
-    } else if (state.instruction() != null) {
-      Instant then = Instant.ofEpochMilli(outcome.finishedMillis());
-      state.ofEachPart().forEach(one -> Sese024.write(out, one, then, market));
-    }
+    Advices.write(out, state, Instant.ofEpochMilli(outcome.finishedMillis()), market);
   }
 
   /** Writes it off the loop. Until then it counts against the credential as a reply would. */
-  private static void sendMany(Request request, Reply reply, int count, Consumer<Writer> messages) {
+  static void sendMany(Request request, Reply reply, int count, Consumer<Writer> messages) {
     reply.expect(count * MESSAGE_BYTES);
     new SideJob(request.caller(), reply)
         .write(() -> {

@@ -16,6 +16,7 @@ import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.Snapshot;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.value.Tree;
@@ -92,17 +93,26 @@ public final class ReadEndpoints {
    * Starts from fresh books, so a cursor from a replica that was further ahead is never refused.
    */
   public static void eventStream(Request request, Reply reply) {
-    Caller caller = request.caller();
-    String resumed = request.headers().get(Wire.LAST_EVENT_HEADER);
-    String field = resumed == null ? "after" : "Last-Event-ID";
-    long after =
-        resumed == null
-            ? request.number(field, 0, Long.MAX_VALUE, 0)
-            : Fields.required(field, resumed, text -> Request.parseNumber(text, 0, Long.MAX_VALUE));
-    EventStream stream =
-        new EventStream(caller, request.client(), after, request.flag("rows"), reply);
-    new EventPage(request, field, after, 1, reply).read(_ -> stream.confirm());
+    long after = cursorOf(request);
+    ClientId client = request.client();
+    EventStream<?> stream =
+        new EventStream<>(
+            request.caller(), client, after, new OutcomeSource(client, request.flag("rows")), reply);
+    new EventPage(request, cursorField(request), after, 1, reply).read(_ -> stream.confirm());
     stream.beginEarlyIfSlow();
+  }
+
+  /** Of a stream. */
+  static long cursorOf(Request request) {
+    String resumed = request.headers().get(Wire.LAST_EVENT_HEADER);
+    return resumed == null
+        ? request.number("after", 0, Long.MAX_VALUE, 0)
+        : Fields.required(
+            cursorField(request), resumed, text -> Request.parseNumber(text, 0, Long.MAX_VALUE));
+  }
+
+  static String cursorField(Request request) {
+    return request.headers().contains(Wire.LAST_EVENT_HEADER) ? "Last-Event-ID" : "after";
   }
 
   public static void balances(Request request, Reply reply) {

@@ -65,6 +65,10 @@ public enum Endpoint {
   REDEEM_BATCH("POST", "redemptions/batch"),
   EVENTS("GET", "events"),
   EVENT_STREAM("GET", "events/stream"),
+  CHANGES("GET", "changes"),
+  CHANGE_STREAM("GET", "changes/stream"),
+  START_CHANGES("POST", "changes/start"),
+  STOP_CHANGES("POST", "changes/stop"),
   BALANCES("GET", "balances"),
   BALANCE_TREE("GET", "balances/tree"),
   STATEMENT("GET", "statement"),
@@ -202,7 +206,7 @@ public enum Endpoint {
   /** Whether it is a POST whose path and query say everything. */
   public boolean takesNoFields() {
     return switch (this) {
-      case UNSTAGE -> true;
+      case UNSTAGE, START_CHANGES, STOP_CHANGES -> true;
       case REQUIRE_TOTALS, WAIVE_TOTALS -> true;
       case REBUILD -> true;
       case CANCEL, HOLD, RELEASE, DRAIN, CLEAR_ALARMS, VOUCH, VOUCH_FOR_CLOCKS, ACCEPT_LOSS -> true;
@@ -230,6 +234,7 @@ public enum Endpoint {
         || this == SENDERS
         || this == NEIGHBOURS
         || this == EVENTS
+        || this == CHANGES
         || this == METRICS;
   }
 
@@ -275,6 +280,9 @@ public enum Endpoint {
       case ACTIONS -> List.of("from", "to", "actor", "client", "subject", "format");
       case EVENTS -> List.of("after", "limit", "client");
       case EVENT_STREAM -> List.of("after", "client", "rows");
+      case CHANGES -> List.of("after", "limit", "client", "iso");
+      case CHANGE_STREAM -> List.of("after", "client", "iso");
+      case STOP_CHANGES -> List.of("changes_revision");
       case BALANCE_TREE -> List.of("account", "asset", "open", "cursor", "limit", "consistency");
       case BALANCES ->
           List.of("account", "asset", "tree", "levels", "cursor", "limit", "all", "consistency");

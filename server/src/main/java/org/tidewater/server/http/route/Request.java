@@ -95,6 +95,7 @@ public record Request(
       case HOLD_REVISION, PRIORITY_REVISION -> "GET instructions/{reference}";
       case SUSPENSION_REVISION -> "the child's link in GET condition?consistency=fresh";
       case RULE_REVISION -> "GET approvals/rule";
+      case CHANGES_REVISION -> "GET changes";
       case PAUSE_REVISION -> "GET pause";
       default -> "GET condition?consistency=fresh";
     };

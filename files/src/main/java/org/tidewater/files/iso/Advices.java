@@ -1,0 +1,29 @@
+package org.tidewater.files.iso;
+
+import static java.util.Objects.requireNonNull;
+
+import java.time.Instant;
+import org.tidewater.api.json.InstructionState;
+import org.tidewater.api.json.StatusChange;
+
+/** The messages that tell of an instruction as it stood at some moment, or of an allegement. */
+public final class Advices {
+  private Advices() {}
+
+  /** A block that was gathered has one for each part. Moves, issues and redemptions have none. */
+  public static void write(Writer out, InstructionState state, Instant then, Market market) {
+    if (Sese025.confirms(state)) {
+      Sese025.write(out, state, market);
+    } else if (state.instruction() != null) {
+      state.ofEachPart().forEach(one -> Sese024.write(out, one, then, market));
+    }
+  }
+
+  public static void write(Writer out, StatusChange change, Market market) {
+    switch (change.kind()) {
+      case STATUS, OUTCOME -> write(out, requireNonNull(change.instruction()), change.at(), market);
+      case ALLEGED -> Sese028.write(out, requireNonNull(change.allegement()), market);
+      case NO_LONGER_ALLEGED -> Sese029.write(out, requireNonNull(change.allegement()));
+    }
+  }
+}

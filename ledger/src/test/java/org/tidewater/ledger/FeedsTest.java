@@ -1,0 +1,139 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.CLIENT;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Match;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.view.Change;
+
+/** What a client that has asked is told, in order. */
+class FeedsTest extends NamedDesks {
+  private Result watch(String ledger, boolean isOn, Revision seen) {
+    return net.apply(ledger, new Command.Watch(CLIENT, isOn, seen));
+  }
+
+  private Change.Page page(String ledger, long after) {
+    return net.ledgers.get(ledger).changes(CLIENT, after, 1_000);
+  }
+
+  private List<String> told(String ledger) {
+    net.restoreTwin(ledger);
+    return page(ledger, 0).changes().stream().map(FeedsTest::text).toList();
+  }
+
+  private static String text(Change change) {
+    return switch (change) {
+      case Change.OfAllegement one -> one.hasGone() ? "gone" : "alleged";
+      case Change.OfInstruction(_, _, Instruction view) -> {
+        Match match = view.match();
+        yield view.status()
+            + (match.isMatched() ? " matched" : "")
+            + (match.nearest() == null ? "" : " " + match.nearest().differences())
+            + (view.cancelRequested() ? " cancelling" : "")
+            + (match.counterpartyCancels() ? " asked" : "");
+      }
+    };
+  }
+
+  @Test
+  void aMismatchItsMendingAHoldAndTheOutcomeComeInOrder() {
+    watch("alpha", true, Revision.ANY);
+    Handle sale = sale().held().send();
+    talk();
+    Handle purchase = purchase().shares(11).send();
+    talkLater();
+    purchase().amend(purchase, 1);
+    talkLater();
+    hold(sale, false);
+    talkLater();
+
+    assertThat(told("alpha"))
+        .startsWith("HELD", "alleged", "HELD [QUANTITY]", "gone")
+        .endsWith("HELD matched", "PENDING matched", "SETTLED matched");
+    assertThat(((Change.OfInstruction) page("alpha", 0).changes().getLast()).instruction())
+        .isEqualTo(sale.now());
+    assertThat(page("beta", 0).isOn()).isFalse();
+    assertThat(page("beta", 0).changes()).isEmpty();
+  }
+
+  @Test
+  void eachSideHearsOfACancelThatAwaitsTheOther() {
+    Handle sale = sale().held().send();
+    purchase().send();
+    talkLater();
+    List.of("alpha", "beta").forEach(ledger -> watch(ledger, true, Revision.ANY));
+
+    sale.cancel();
+    talkLater();
+
+    assertThat(told("alpha")).containsExactly("HELD matched cancelling");
+    assertThat(told("beta")).containsExactly("PENDING matched asked");
+  }
+
+  @Test
+  void aShortfallIsToldOnceAndWithItsAccount() {
+    watch("alpha", true, Revision.ANY);
+    Handle sale = sale().shares(1_001).send();
+    purchase().shares(1_001).send();
+    net.pass(20_000);
+
+    assertThat(told("alpha")).endsWith("SHORT matched").containsOnlyOnce("SHORT matched");
+    Change.OfInstruction last = (Change.OfInstruction) page("alpha", 0).changes().getLast();
+    assertThat(last.instruction().standing()).isEqualTo(sale.now().standing());
+    assertThat(last.instruction().standing().shortfall().lacks()).isEqualTo(1);
+  }
+
+  @Test
+  void aDeskHearsOfNoAllegement() {
+    Orders.giveADesk(net, "alpha");
+    ClientId desk = new ClientId("desk");
+    net.apply("alpha", new Command.Watch(desk, true, Revision.ANY));
+    watch("alpha", true, Revision.ANY);
+    purchase().send();
+    talkLater();
+
+    assertThat(told("alpha")).containsExactly("alleged");
+    assertThat(net.ledgers.get("alpha").changes(desk, 0, 10).changes()).isEmpty();
+  }
+
+  @Test
+  void aStopExpiresEveryCursorAndItsLateCopyStopsNothing() {
+    watch("alpha", true, Revision.ANY);
+    sale().held().send();
+    Change.Page before = page("alpha", 0);
+    watch("alpha", false, before.revision());
+    sale().held().send();
+    watch("alpha", true, Revision.ANY);
+
+    assertThat(watch("alpha", false, before.revision()))
+        .isEqualTo(new Result.Refused(Refusal.REVISION_CONFLICT, Field.CHANGES_REVISION));
+    assertThat(page("alpha", before.last()).expired()).isTrue();
+    assertThat(page("alpha", -1)).matches(now -> now.isOn() && !now.expired());
+  }
+
+  @Test
+  void nothingOutsideDependsOnWhoAsks() {
+    assertThat(heardOutside(true)).isEqualTo(heardOutside(false)).isNotEmpty();
+  }
+
+  private static List<String> heardOutside(boolean asks) {
+    FeedsTest world = new FeedsTest();
+    world.watch("alpha", asks, Revision.ANY);
+    world.sale().id("one").send();
+    world.sale().shares(2_000).send();
+    world.purchase().id("one").send();
+    world.purchase().shares(2_000).send();
+    world.net.pass(20_000);
+    return world.net.hops.stream().map(hop -> hop + " " + hop.message()).toList();
+  }
+}
