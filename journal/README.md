@@ -106,7 +106,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [A flat book](flat-book.md) | How are balances and postings laid out, and how is a large book read without a pause? |
 | [Files](files.md) | Who reads a file, what becomes of its good rows, and how is a long account named? |
 | [Stated terms](stated-terms.md) | Which terms of a file or a form were dropped with no word, and what becomes of them now? |
-| [The ISO 20022 link](iso-link.md) | How is a hold by message made safe to send again, and what is left to build? |
+| [The ISO 20022 link](iso-link.md) | How do messages become one block, how is each change pushed, and how is a hold safe to send again? |
 | [A truthful console](console-truth.md) | How does a page add up, and know that its figures are old? |
 | [Declared totals](declared-totals.md) | How is a damaged file told from a whole one, when their bytes can be the same? |
 | [Misread files](misread-files.md) | Which columns are passed over, how is a shifted cell seen, and when are two references one? |

@@ -1,7 +1,7 @@
 # The ISO 20022 link
 
 A settlement desk tried to run its day by message, and could only instruct. It could not cancel, hold or query. A confirmation named no counterparty, and a block's named no account. One bad ISIN got an answer in JSON.
-This page covers what was built with no change to the ledger, and the plan for the rest. [The manual](../docs/integrate/iso20022.md) describes the result.
+Worst, one message for each fund showed the dealer a manager's split. [The manual](../docs/integrate/iso20022.md) describes the result.
 
 ## A hold that names no revision
 
@@ -22,24 +22,43 @@ A first copy that is held up, and is never sent again, can still arrive after it
 
 The first version logged the digests with the command that records a refused file, which the ledger refuses if a card or a rule has changed since the replica's read. The control in the same entry still acted. That was taken for a small cost, since the answer was `unknown_outcome` and the next copy kept the id. It was the very fault that the id is there to stop: with an operator changing a rule, a file of releases that was sent again lifted 25 of 50 later holds. `Command.UseUp` now keeps a digest whatever has changed.
 
+## Blocks by message
+
+| Option | Verdict |
+|---|---|
+| Gather a pool within one upload, at the replica | No change to the ledger, but back offices send messages singly |
+| The ledger keeps parts, and a replica sends the block once it sees the last | Two steps. A failover or a cancel between them needs a timer and a race of its own |
+| **The ledger keeps parts, and the last one opens the block in its own log entry** | Chosen. The block then goes through the same vetting, four eyes and refusals as one sent whole |
+
+- **The block's secret does not depend on the split.** A part's secret is derived from the pool's id, and the block's from that and its totals. `PoolsTest` compares every byte that two splits send outside. A secret from the id alone would give one hash to a block that is sent again with other totals after a loss.
+- **The parts travel in the block's order,** as remarks beside the descriptive fields. So outcomes, statements and changes can give each part's `TxId` with no second table, for as long as they keep the block.
+- **A part's reference is used up for good,** with a note of its pool. Otherwise a late copy could start the pool anew once the block was forgotten.
+- A ledger that has never seen a pool pays one test of a flag for each control and look-up.
+
+## Pushing each change
+
+| Option | Verdict |
+|---|---|
+| Replicas compare listings on a timer | Each would number changes in its own way, so a stream could not resume at another |
+| Events of a shadow client, in the archive | It keeps whole instructions only once they have ended |
+| A second tape on disk | Keeps a day, but needs its own copying, backup and repair |
+| **A bounded ring in the ledger's state, for each client that asks** | Chosen. A client that falls behind it reads its open instructions and its events, which loses only the steps between |
+
+The rest of the ledger does not say what changed. It only **touches** an instruction, and at the entry's end the feed compares a checksum of its status with the last that it told. So a new way to change a status needs no new kind of event, and a touch too many is harmless.
+One hook, where a phase advances, was not enough: a mismatch also changes when an allegement comes or goes.
+
 ## Smaller choices
 
-- **An endpoint of its own.** `POST files` refuses a file whole, and answers in three formats. Requests are independent of each other, and are answered only in ISO 20022. So one file cannot yet mix a sese.023 with its cancel.
+- **An endpoint of its own.** `POST files` answers in three formats, and retries rows out of order. `POST messages` keeps the order, so it is the one that takes a sese.023 with its cancel. An instruction that is put off stops the file, or its cancel would find nothing and use up its reference.
 - **A sound message in a refused file is not `Rjctd`.** The same reference may be open from an earlier file, and a back office would mark a live instruction as dead. It gets `RTRY`. For the same reason a failed query gets `QRJT`.
 - **A query fails alone.** At first each one waited for both parents, and its failure ended the file. While a parent was cut off, no hold behind a query could be placed, however often the file was sent. A query now asks only whom its look-up would, and gets `QRJT` where that would fail. A file waits once for a silent tree.
 - **A block's cash is confirmed as it was booked.** The largest allocation absorbs a difference within the tolerance, so the stated amounts would not add up to what was paid.
 - **Schemas.** ISO's files are not in the repository, so the tests derive a schema from Prowide's classes. That has the elements, their order and which are required, but no codes, lengths or patterns. `-Diso.schemas=FOLDER` uses ISO's own. No schema of sese.021 was at hand.
 
-## What is left, in order
+## What is left
 
 | Step | Design | Needs |
 |---|---|---|
-| Blocks by message | Messages with one `Lnkgs/Ref/PoolId` and `NbCounts/TtlNb` are parts of one block. A command stores each part under its own `TxId`, and the last part opens the block. Parts expire at their deadline, are bounded like open instructions, and are cancelled singly until then. Each sese.025 then has its part's `TxId`. A first step with no ledger change is a pool that is whole within one file, through `Block` | A table in the ledger |
-| Cum or ex, and the transaction type | [Refused today](stated-terms.md). Keep both in the order, return them in answers, and match on them. `NOMC` must match too, once claims are raised | The order's codec; a level of the notes and of tickets |
-| A message at each change of status | A second numbered stream for each client that asks, written where matching, fails and allegements change. It also gives sese.029, and the last answer to a pending cancel | The ledger; nothing for clients that do not ask |
-| semt.017, semt.018, camt.054 | Writers over `statement`, the listing of open instructions and a statement's cash movements. A business day becomes a period by the calendar | Only `files` and `server` |
-| One file of every kind | Cut it into runs of one kind, in order | Only `files` and `server` |
-| Accounts, positions and moves from a file | CSV readers over the batch endpoints, with `after` to keep the order | Only `files` and `cli` |
-| Leaving a custodian | One block transfer for each asset, under references that follow from the asset, so that the command can be run again. Then closing an empty child | The ledger, for the closing |
-
-The test to aim at plays a whole day by message alone, with a leader killed on the way, and shows that two splits of one block send the same bytes outside.
+| Leaving a custodian | One block transfer for each asset, under references that follow from the asset, so that the command can be run again. A block has at most 1,000 allocations, so first move a larger holding into one transit account. Then closing an empty child | The ledger, for the closing |
+| Matching on cum or ex, and on the transaction type | [Refused today](stated-terms.md), unless waived. The order now keeps both. `NOMC` must match too, once claims are raised | A level of the notes and of tickets |
+| Pools and descriptions in JSON requests | Answers have them, but only a sese.023 can state them | Only `server` |
