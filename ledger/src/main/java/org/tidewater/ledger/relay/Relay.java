@@ -23,6 +23,7 @@ import org.tidewater.ledger.view.Exposure;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageView;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
@@ -186,9 +187,16 @@ public final class Relay {
     return children.at(record.holderSlot()).stake(record.leg());
   }
 
-  public RecordLookahead lookahead(
-      HoldingLookahead holdings, RecordLookahead.@Nullable Venue above, int mostKeys) {
-    return new RecordLookahead(records, children, holdings, above, mostKeys);
+  public RecordLookahead lookahead(HoldingLookahead holdings, int mostKeys) {
+    return new RecordLookahead(records, children, holdings, mostKeys);
+  }
+
+  /** Of the neighbour on the link with this number, if that is a child. */
+  public void noteOmnibus(int link, Asset asset, HoldingLookahead holdings) {
+    Child child = children.find(link);
+    if (child != null) {
+      holdings.note(child.account, asset, false);
+    }
   }
 
   /** For this ledger's own venue, and for listing. */
