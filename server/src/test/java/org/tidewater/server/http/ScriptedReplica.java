@@ -19,7 +19,6 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.tape.PageLostException;
 import org.tidewater.ledger.tape.Series;
-import org.tidewater.ledger.view.Notices;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
@@ -33,6 +32,7 @@ import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.answer.StoreStatus;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.log.Position;
+import org.tidewater.server.http.read.EventSource;
 
 /**
  * A real ledger with no consensus, which fails as a test tells it to. Replicas of one ledger share
@@ -200,7 +200,7 @@ final class ScriptedReplica implements Replica {
   public <T> Answer<T> readAsItStands(Function<LedgerReader, T> query) {
     duringRead.run();
     T found = locked(query);
-    if (damaged && found instanceof Notices) {
+    if (damaged && found instanceof EventSource.Run) {
       throw new PageLostException(Series.OUTCOMES, 0);
     }
     return new Answer.Ok<>(found);

@@ -15,6 +15,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,9 +39,11 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.server.statement.Period;
 
 /** Statements through the API, as JSON and CSV, for the whole ledger and for one desk. */
 @Timeout(120)
@@ -222,6 +225,44 @@ class StatementApiTest {
       assertThatThrownBy(() -> unread.transferTo(OutputStream.nullOutputStream()))
           .hasMessageContaining("cut short");
     }
+  }
+
+  @Test
+  void aBusinessDayTakesInTheClosedDaysBeforeIt() {
+    BusinessCalendar weekdaysInTokyo =
+        new BusinessCalendar(
+            "Asia/Tokyo",
+            List.of(new BusinessCalendar.Offset(0, 9 * 3_600)),
+            0x1f,
+            List.of(),
+            BusinessCalendar.ALWAYS_OPEN.hours());
+
+    assertThat(Period.ofDay("2026-03-02", weekdaysInTokyo))
+        .isEqualTo(
+            new Period(Instant.parse("2026-02-27T15:00:00Z"), Instant.parse("2026-03-02T15:00:00Z")));
+    assertThatThrownBy(() -> Period.ofDay("2026-03-01", weekdaysInTokyo))
+        .hasMessageContaining("belong to 2026-03-02");
+  }
+
+  @Test
+  void aLongStatementInIsoComesInPagesThatEachBeginWhereTheLastEnded() throws Exception {
+    instruct("2026-03-01T09:00:00Z", "in", new Order.Issue(new AccountPath("fund/a"), leg(20_000)));
+    for (int i = 0; i < 12_000; i++) {
+      instruct("2026-03-02T09:00:00Z", "m" + i, move("fund/a", "other", 1));
+    }
+
+    String all = get(ApiRig.DESK, "account=fund/a&day=2026-03-02&format=semt017").body();
+
+    assertThat(textsOf(all, "<PgNb>(\\d+)")).containsExactly("1", "2", "3");
+    assertThat(textsOf(all, "<LastPgInd>(\\w+)")).containsExactly("false", "false", "true");
+    assertThat(textsOf(all, "<(?:Opng|Clsg)Bal><ShrtLngInd>.*?<Unit>(\\d+)"))
+        .containsExactly("20000", "15000", "15000", "10000", "10000", "8000");
+    assertThat(textsOf(all, "<AcctOwnrTxId>(\\w+)")).doesNotHaveDuplicates().hasSize(12_000);
+    assertRefused("day=2026-03-02&to=2026-03-02", ErrorCode.INVALID_VALUE, "day");
+  }
+
+  private static List<String> textsOf(String xml, String pattern) {
+    return Pattern.compile(pattern).matcher(xml).results().map(found -> found.group(1)).toList();
   }
 
   private void assertRefused(String query, ErrorCode code, String field) throws Exception {

@@ -166,6 +166,32 @@ class Sese023Test {
     assertThat(Times.format(Orders.settle(sale).deadline())).isEqualTo("2030-01-31T23:59:59Z");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          >3<                   | >0<                     | from 1 to 1000
+          >3<                   | >1001<                  | from 1 to 1000
+          >3<                   | >three<                 | from 1 to 1000
+          <Lnkgs>               | <Lnkgs><Ref><PoolId>Q</PoolId></Ref></Lnkgs>$0 | several pools
+          WITH                  | AFTE                    | linkage:
+          <NbCounts>.*NbCounts> |                         | WITH is only for
+          </TradDtls>           | <SttlmInstrPrcgAddtlDtls>AMENDMENT/1</SttlmInstrPrcgAddtlDtls>$0 | cannot be amended
+          """)
+  void aPartNamesOnePoolAndItsSize(String pattern, String replacement, String reason) {
+    String part =
+        SALE.replace(
+            "<TradDtls>",
+            "<NbCounts><TtlNb><CurInstrNb>1</CurInstrNb><TtlOfLkdInstrs>3</TtlOfLkdInstrs></TtlNb></NbCounts>"
+                + "<Lnkgs><PrcgPos><Cd>WITH</Cd></PrcgPos><Ref><PoolId>P</PoolId></Ref></Lnkgs><TradDtls>");
+
+    assertThat(rows(part.getBytes(UTF_8)).getFirst().pool().id()).isEqualTo("P");
+    assertThatThrownBy(() -> read(part.replaceAll(pattern, replacement == null ? "" : replacement)))
+        .isInstanceOf(FileException.class)
+        .hasMessageContaining(reason);
+  }
+
   @Test
   void thisSidesCashPartyGivesTheCashAccount() {
     String purchase = SALE.replace("DELI", "RECE").replace("CRDT", "DBIT");

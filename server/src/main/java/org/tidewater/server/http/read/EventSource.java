@@ -6,7 +6,7 @@ import java.util.List;
 import org.tidewater.ledger.LedgerReader;
 
 /** One client's numbered items, as an {@link EventStream} sends them. */
-interface EventSource<T> {
+public interface EventSource<T> {
   /**
    * Those that follow a cursor.
    *
