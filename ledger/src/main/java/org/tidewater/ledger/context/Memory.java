@@ -27,7 +27,13 @@ public final class Memory {
   /** Children are told of their room, so it follows the size of the book only in such parts. */
   private static final int BOOK_PARTS = 32;
 
+  /** Far more than a record adds, with its messages and the holding that it may open. */
+  private static final int SPARE_BYTES_A_RECORD = 1 << 16;
+
+  private static final int MOST_UNMEASURED = 256;
+
   private final LoggedLimits limits;
+  private int unmeasuredRecords;
   private final LongSupplier nowMillis;
   private LongSupplier usedBytes = () -> 0;
   private LongSupplier bookBytes = () -> 0;
@@ -73,11 +79,29 @@ public final class Memory {
 
   /** For a child's. A share may shrink, and must not cost a child the trades that it has taken. */
   public boolean hasRoomForExpect() {
-    return fitsShare(100) && isBelow(NEW_WORK_PERCENT);
+    return isFarFromFull() || (fitsShare(100) && isBelow(NEW_WORK_PERCENT));
   }
 
   public boolean hasRoomForLock() {
-    return isBelow(100);
+    return isFarFromFull() || isBelow(100);
+  }
+
+  /** So that every replica measures at the same messages, whenever it was restored. */
+  public void beginEntry() {
+    unmeasuredRecords = 0;
+  }
+
+  /** Then one measure serves for many records, unless their entry ends first. */
+  private boolean isFarFromFull() {
+    if (unmeasuredRecords == 0 && share() == null) {
+      long spareBytes = limits.current().memoryBytes() / 100 * NEW_WORK_PERCENT - usedBytes();
+      unmeasuredRecords = Math.clamp(spareBytes / SPARE_BYTES_A_RECORD, 0, MOST_UNMEASURED);
+    }
+    if (unmeasuredRecords == 0) {
+      return false;
+    }
+    unmeasuredRecords--;
+    return true;
   }
 
   /**
@@ -95,6 +119,7 @@ public final class Memory {
     Share latest = new Share(size, nowMillis.getAsLong() + SHARE_MILLIS);
     Share before = Objects.requireNonNullElse(share(), latest);
     boolean wasLess = before.size().percentFull(usedBytes()) > size.percentFull(usedBytes());
+    unmeasuredRecords = 0;
     shares = new Shares(wasLess ? before : latest, latest);
     return Result.DONE;
   }

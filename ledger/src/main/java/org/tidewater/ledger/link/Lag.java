@@ -41,7 +41,7 @@ public final class Lag {
 
   private final Context context;
   private final long marginMillis;
-  private final List<Hop> hops;
+  private final Hop[] hops;
   private final SlowSyncs syncs = new SlowSyncs();
   private final HouseLag inHouse;
   private long belowMillis;
@@ -63,7 +63,7 @@ public final class Lag {
             .filter(Objects::nonNull)
             .distinct()
             .map(name -> new Hop(links.get(name), routesThrough(name, config)))
-            .toList();
+            .toArray(Hop[]::new);
   }
 
   private static List<Route> routesThrough(LedgerName above, LedgerConfig config) {
@@ -89,7 +89,7 @@ public final class Lag {
   public long millis(Route route) {
     long millis = 0;
     for (Hop hop : hops) {
-      millis = Math.max(millis, hop.routes.contains(route) ? hop.millis(route) : 0);
+      millis = Math.max(millis, hop.isOn(route) ? hop.millis(route) : 0);
     }
     return millis;
   }
@@ -111,8 +111,8 @@ public final class Lag {
 
   /** The lag that the last PONGs showed, however old they are. Empty until one has come. */
   public OptionalLong heardMillis(Route route) {
-    return hops.stream()
-        .filter(hop -> hop.routes.contains(route) && hop.heardAtMillis != 0)
+    return Stream.of(hops)
+        .filter(hop -> hop.isOn(route) && hop.heardAtMillis != 0)
         .mapToLong(hop -> hop.heardMillis(route))
         .max();
   }
@@ -134,8 +134,10 @@ public final class Lag {
 
   /** A quiet link has no PING open, so its stall would not show as lag. */
   private int reportedMillis(Route route) {
-    boolean isStalled =
-        hops.stream().anyMatch(hop -> hop.routes.contains(route) && hop.link.isStalled());
+    boolean isStalled = false;
+    for (Hop hop : hops) {
+      isStalled |= hop.isOn(route) && hop.link.isStalled();
+    }
     return atLeastAStallIf(isStalled, millis(route));
   }
 
@@ -159,8 +161,8 @@ public final class Lag {
   /** The lag of a fund's own link, without what its parent reports from further up. */
   private int parentMillis() {
     return atLeastAStallIf(
-        hops.stream().anyMatch(hop -> hop.link.isStalled()),
-        hops.stream().mapToLong(Hop::ownMillis).max().orElse(0));
+        Stream.of(hops).anyMatch(hop -> hop.link.isStalled()),
+        Stream.of(hops).mapToLong(Hop::ownMillis).max().orElse(0));
   }
 
   private int atLeastAStallIf(boolean isStalled, long millis) {
@@ -193,7 +195,7 @@ public final class Lag {
   }
 
   public void receive(Link sender, Message.Probe probe) {
-    Hop above = hops.stream().filter(hop -> hop.link.equals(sender)).findFirst().orElse(null);
+    Hop above = hopOn(sender);
     switch (probe) {
       case Message.Ping ping when above == null -> {
         if (!sender.neighbour().equals(context.config().otherRoot())) {
@@ -216,6 +218,15 @@ public final class Lag {
     }
   }
 
+  private @Nullable Hop hopOn(Link link) {
+    for (Hop hop : hops) {
+      if (hop.link.equals(link)) {
+        return hop;
+      }
+    }
+    return null;
+  }
+
   public List<Section> sections() {
     return List.of(
         Section.flat("lag", this::write, this::restore), syncs.section(), inHouse.section());
@@ -223,14 +234,14 @@ public final class Lag {
 
   private void write(ByteWriter out) {
     out.writeLong(belowMillis).writeLong(belowUntilMillis);
-    hops.forEach(hop -> hop.write(out));
+    Stream.of(hops).forEach(hop -> hop.write(out));
     ROUTES.forEach(route -> out.writeLong(stalledMillis.getOrDefault(route, 0L)));
   }
 
   private void restore(ByteReader in) {
     belowMillis = in.readLong();
     belowUntilMillis = in.readLong();
-    hops.forEach(hop -> hop.restore(in));
+    Stream.of(hops).forEach(hop -> hop.restore(in));
     ROUTES.forEach(route -> stalledMillis.put(route, in.readLong()));
   }
 
@@ -253,6 +264,11 @@ public final class Lag {
     Hop(Link link, List<Route> routes) {
       this.link = link;
       this.routes = routes;
+    }
+
+    /** Every hop is on a trade's route, which is the one most asked about. */
+    boolean isOn(Route route) {
+      return route == Route.TRADE || routes.contains(route);
     }
 
     private boolean isFresh() {

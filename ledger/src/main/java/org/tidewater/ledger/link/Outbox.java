@@ -71,9 +71,10 @@ final class Outbox {
   /** Counts one more message, which the caller must write here at once. */
   ByteWriter next() {
     onGrowth.accept(1);
-    if (checked == count.asInt()) {
+    int unchecked = count.asInt() - checked;
+    if (unchecked == 0) {
       onUnchecked.accept(this);
-    } else if (count.asInt() - checked == MOST_IN_A_RUN) {
+    } else if (unchecked == MOST_IN_A_RUN) {
       closeRun();
     }
     count.add(1);

@@ -146,7 +146,7 @@ final class Ascent {
    */
   private boolean sendUp(MessageView message, OpenRecord record) {
     Link parent = gate.parent();
-    if (parent == null || !gate.goesToParent(record.scope())) {
+    if (parent == null || !gate.goesToParent(record)) {
       return false;
     }
     boolean isNew = message.type() == MessageView.Type.EXPECT || record.isPayment();

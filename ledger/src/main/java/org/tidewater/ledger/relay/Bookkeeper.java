@@ -85,7 +85,7 @@ final class Bookkeeper {
   }
 
   private void noteCredit(OpenRecord record) {
-    if (!gate.isRoot() && !gate.goesToParent(record.scope())) {
+    if (!gate.isRoot() && !gate.goesToParent(record)) {
       noteReturn(record);
     } else if (record.isOwn() || !context.recentCredits().isEmpty()) {
       Leg leg = record.leg();
@@ -111,7 +111,7 @@ final class Bookkeeper {
         record.kind() == Kind.TRADE ? Cause.Kind.TRADE : Cause.Kind.TRANSFER,
         holder instanceof Holder.Owner owner ? owner.origin() : null,
         proof,
-        gate.goesToParent(record.scope()) ? context.messagePosition() : 0,
+        gate.goesToParent(record) ? context.messagePosition() : 0,
         holder instanceof Child child ? child.link.sent() + 1 : 0,
         new Receipt(
             new Cutoff(record.cutoffMillis()),

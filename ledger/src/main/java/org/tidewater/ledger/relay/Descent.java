@@ -62,7 +62,7 @@ public final class Descent {
     OpenRecord record = records.namedBy(message);
     if (!sender.equals(gate.parent())
         || record == null
-        || !gate.goesToParent(record.scope())
+        || !gate.goesToParent(record)
         || !isSound(message, record)) {
       context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
       return;

@@ -44,6 +44,10 @@ final class Gate {
     return parent != null && scope.stepsUp() != 0;
   }
 
+  boolean goesToParent(OpenRecord record) {
+    return parent != null && !record.isDecidedHere();
+  }
+
   boolean admitsExpect(Holder holder, MessageView expect) {
     return admitsWork(holder, expect.scope())
         && (isOwn(holder) || context.memory().hasRoomForExpect())

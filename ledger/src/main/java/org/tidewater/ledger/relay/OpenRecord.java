@@ -41,6 +41,7 @@ public final class OpenRecord extends Row {
 
   private static final AtVenue[] AT_VENUE = AtVenue.values();
   private static final Kind[] KINDS = Kind.values();
+  private static final int HERE = Scope.internal(0).toByte();
 
   private static final RowLayout LAYOUT = new RowLayout();
   private static final RowLayout.Wide HASH = LAYOUT.wide();
@@ -251,6 +252,11 @@ public final class OpenRecord extends Row {
 
   public Kind kind() {
     return get(KIND, KINDS);
+  }
+
+  /** Whether its scope is internal, with no step left to go. */
+  boolean isDecidedHere() {
+    return get(STEPS_UP) == HERE;
   }
 
   public Scope scope() {

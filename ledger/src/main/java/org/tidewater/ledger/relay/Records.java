@@ -61,22 +61,21 @@ public final class Records {
     return find(hash, RECEIVER);
   }
 
-  private @Nullable OpenRecord expect(HashLock hash) {
-    OpenRecord record = receiver(hash);
-    return record != null && !record.isLock() ? record : null;
-  }
-
   public @Nullable OpenRecord lock(Attempt attempt, Direction direction) {
     return lock(attempt.hash(), attempt.cutoff().epochMillis(), direction);
   }
 
   /** The record that a message has made, or that it answers or ends. */
   @Nullable OpenRecord namedBy(MessageView message) {
-    return switch (message.type()) {
-      case EXPECT, WITHDRAW, READY, LOCKED, GONE -> expect(message.hash());
-      case LOCK, CLAIM, DECLINE, SETTLED, REFUNDED ->
-          lock(message.hash(), message.cutoffMillis(), message.direction());
-    };
+    OpenRecord record = find(message.hash(), qualifierOf(message));
+    if (record == null || record.isLock() != message.type().isOfALock()) {
+      return null;
+    }
+    return !record.isLock() || record.cutoffMillis() == message.cutoffMillis() ? record : null;
+  }
+
+  static long qualifierOf(MessageView message) {
+    return message.direction() == Direction.OUT ? message.cutoffMillis() : RECEIVER;
   }
 
   /** The lock that this ledger's venue has matched to a receiver. */
@@ -126,7 +125,7 @@ public final class Records {
 
   /** Rule 6: null if an EXPECT's hash has a receiver, or a LOCK's attempt a payer. */
   @Nullable OpenRecord addIfFirst(Holder holder, MessageView message) {
-    long qualifier = message.direction() == Direction.OUT ? message.cutoffMillis() : RECEIVER;
+    long qualifier = qualifierOf(message);
     long digest = digestOf(message.hash(), qualifier);
     if (find(message.hash(), qualifier, digest) != null) {
       return null;
@@ -134,16 +133,21 @@ public final class Records {
     OpenRecord record = at(rows.add());
     record.fill(++lastSerial, holder, message, digest);
     index.add(digest, record.slot());
-    count(record, 1);
+    if (record.isLock()) {
+      cutoffs.add(record.cutoffMillis(), 1, 0);
+      count(record, 0, 1);
+    } else {
+      count(record, 1, 0);
+    }
     return record;
   }
 
   /** Turns an EXPECT into the lock that answers it. */
   void lockIn(OpenRecord expect, long cutoffMillis) {
-    count(expect, -1);
     unqueue(expect);
     expect.lockIn(cutoffMillis);
-    count(expect, 1);
+    cutoffs.add(cutoffMillis, 1, 0);
+    count(expect, -1, 1);
   }
 
   void markAnswered(OpenRecord record) {
@@ -156,7 +160,12 @@ public final class Records {
 
   void remove(OpenRecord record) {
     unqueue(record);
-    count(record, -1);
+    if (record.isLock()) {
+      cutoffs.add(record.cutoffMillis(), -1, record.isAnswered() ? -1 : 0);
+      count(record, 0, -1);
+    } else {
+      count(record, -1, 0);
+    }
     index.remove(record.digest(), record.slot());
     rows.remove(record.slot());
   }
@@ -191,21 +200,19 @@ public final class Records {
     return withdrawals;
   }
 
-  private void count(OpenRecord record, int change) {
-    int changeAbove = gate.goesToParent(record.scope()) ? change : 0;
-    int moreExpects = record.isLock() ? 0 : change;
-    withParent += changeAbove;
-    expects.add(moreExpects);
-    if (record.isLock()) {
-      cutoffs.add(record.cutoffMillis(), change, record.isAnswered() ? change : 0);
+  private void count(OpenRecord record, int moreExpects, int moreLocks) {
+    int above = gate.goesToParent(record) ? 1 : 0;
+    withParent += above * (moreExpects + moreLocks);
+    if (moreExpects != 0) {
+      expects.add(moreExpects);
     }
     if (record.isOwn()) {
-      ownExpects += record.isLock() ? 0 : changeAbove;
+      ownExpects += above * moreExpects;
     } else {
       Child child = children.at(record.holderSlot());
-      child.withParent += changeAbove;
+      child.withParent += above * (moreExpects + moreLocks);
       child.expects += moreExpects;
-      child.locks += change - moreExpects;
+      child.locks += moreLocks;
     }
   }
 

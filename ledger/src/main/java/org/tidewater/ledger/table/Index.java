@@ -12,6 +12,10 @@ public final class Index {
   public static final int END = -1;
 
   private static final int FEWEST = 8;
+
+  /** A smaller index is kept a quarter full, since each further probe is a mispredicted branch. */
+  private static final int SPARSE_BELOW = 1 << 16;
+
   private static final long TAG = -1L << Integer.SIZE;
   private static final long PARITY = 1L << (Integer.SIZE - 1);
   private static final long FREE = 0;
@@ -38,6 +42,15 @@ public final class Index {
     return entries[home(digest)];
   }
 
+  /** The same for the first so many digests. */
+  public long touch(long[] digests, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += touch(digests[i]);
+    }
+    return sum;
+  }
+
   /** The slot that almost certainly holds this key, or {@link Rows#NONE}. */
   public int guess(long digest) {
     int at = first(digest);
@@ -45,7 +58,7 @@ public final class Index {
   }
 
   public void add(long digest, int slot) {
-    if (++size > entries.length / 2) {
+    if (++size > entries.length >> (entries.length < SPARSE_BELOW ? 2 : 1)) {
       resize(2 * entries.length);
     }
     place(entry(digest, slot));

@@ -32,7 +32,7 @@ public abstract class Row implements Fields {
 
   @Override
   public final long get(RowLayout.Field field) {
-    return (words[start + field.word()] >>> field.shift()) & field.mask();
+    return field.in(words[start + field.word()]);
   }
 
   @Override

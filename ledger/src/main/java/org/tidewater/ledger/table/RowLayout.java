@@ -3,7 +3,11 @@ package org.tidewater.ledger.table;
 /** Lays a row's fields out in 64-bit words, in the order in which they are asked for. */
 public final class RowLayout {
   /** Where one field is in each row. */
-  public record Field(int word, int shift, long mask) {}
+  public record Field(int word, int shift, long mask) {
+    long in(long whole) {
+      return (whole >>> shift) & mask;
+    }
+  }
 
   /** Where a field of four whole words starts. */
   public record Wide(int word) {

@@ -74,9 +74,10 @@ public final class Rows<A> {
       fullPages.set(page);
     }
     size.add(1);
-    Arrays.fill(pageOf(slot), startOf(slot), startOf(slot) + width, 0);
     if (width > 0) {
-      pageOf(slot)[startOf(slot) + fieldWords] = checksumOfZeros(slot);
+      long[] words = pageOf(slot);
+      Arrays.fill(words, startOf(slot), startOf(slot) + fieldWords, 0);
+      words[startOf(slot) + fieldWords] = checksumOfZeros(slot);
     }
     return slot;
   }
@@ -160,11 +161,20 @@ public final class Rows<A> {
   public long touch(int slot) {
     long[] page = pages[slot >>> PAGE_BITS];
     int start = startOf(slot);
-    long sum = page[start + width - 1] + used[2 * (slot >>> PAGE_BITS)];
+    // The shorter this is, the more rows are on their way at once.
+    if (width <= 2 * WORDS_A_LINE) {
+      return page[start] + page[start + width / 2] + page[start + width - 1];
+    }
+    long sum = page[start + width - 1];
     for (int word = 0; word < width; word += WORDS_A_LINE) {
       sum += page[start + word];
     }
     return sum;
+  }
+
+  /** A field of a row that is in use, for a lookahead. Nothing checks it for damage. */
+  public long peek(int slot, RowLayout.Field field) {
+    return field.in(pages[slot >>> PAGE_BITS][startOf(slot) + field.word()]);
   }
 
   /** The same for the slots that so many new rows would take. */

@@ -2,6 +2,7 @@ package org.tidewater.protocol.message;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.stream.Stream;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
@@ -42,8 +43,25 @@ public final class MessageView {
     REFUNDED,
     GONE;
 
+    private static final int UP = bitsOf(EXPECT, LOCK, CLAIM, WITHDRAW, DECLINE);
+    private static final int OF_A_LOCK = bitsOf(LOCK, CLAIM, DECLINE, SETTLED, REFUNDED);
+
+    private static int bitsOf(Type... types) {
+      return Stream.of(types).mapToInt(Type::bit).sum();
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    private int bit() {
+      return 1 << ordinal();
+    }
+
     public boolean goesUp() {
-      return compareTo(READY) < 0;
+      return (UP & bit()) != 0;
+    }
+
+    /** The others make an EXPECT, or name one. */
+    public boolean isOfALock() {
+      return (OF_A_LOCK & bit()) != 0;
     }
   }
 
@@ -57,6 +75,8 @@ public final class MessageView {
   private final Layout layout;
   private final HashLock hash;
   private final Tree tree;
+  private final long cutoffMillis;
+  private final boolean isOut;
 
   private MessageView(byte[] bytes, int start, Layout layout, HashLock hash, Tree tree) {
     this.bytes = bytes;
@@ -64,6 +84,11 @@ public final class MessageView {
     this.layout = layout;
     this.hash = hash;
     this.tree = tree;
+    this.cutoffMillis = word(layout.cutoff);
+    this.isOut =
+        layout.direction == Layout.ABSENT
+            ? layout.type == Type.LOCK
+            : constant(DIRECTIONS, bytes[start + layout.direction]) == Direction.OUT;
   }
 
   public static MessageView of(Message.Up message) {
@@ -97,7 +122,6 @@ public final class MessageView {
   /** Each value checks its own range. */
   private void check() {
     var _ = new Cutoff(cutoffMillis());
-    var _ = direction();
     var _ = new Amount(balance());
     if (layout.terms != Layout.ABSENT) {
       checkTerms();
@@ -134,7 +158,7 @@ public final class MessageView {
   }
 
   public long cutoffMillis() {
-    return word(layout.cutoff);
+    return cutoffMillis;
   }
 
   public Attempt attempt() {
@@ -143,10 +167,7 @@ public final class MessageView {
 
   /** Of the record that it is about. */
   public Direction direction() {
-    if (layout.direction != Layout.ABSENT) {
-      return constant(DIRECTIONS, bytes[start + layout.direction]);
-    }
-    return type() == Type.LOCK ? Direction.OUT : Direction.IN;
+    return isOut ? Direction.OUT : Direction.IN;
   }
 
   /** Of an EXPECT or a LOCK, as are the next six. */
@@ -188,8 +209,12 @@ public final class MessageView {
 
   /** Of a CLAIM or a SETTLED. */
   public Secret secret() {
-    int at = layout.secret;
-    return new Secret(word(at), word(at + 8), word(at + 16), word(at + 24));
+    int at = start + layout.secret;
+    return new Secret(
+        ByteReader.longAt(bytes, at),
+        ByteReader.longAt(bytes, at + 8),
+        ByteReader.longAt(bytes, at + 16),
+        ByteReader.longAt(bytes, at + 24));
   }
 
   public long balance() {
