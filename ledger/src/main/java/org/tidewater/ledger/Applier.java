@@ -29,7 +29,7 @@ final class Applier {
 
   List<Result> applyAll(long timeMillis, List<Command> commands) {
     parts.context.renewErrands();
-    parts.context.memory().beginEntry();
+    parts.context.memory().measureAnew();
     long visits = parts.book.visits();
     Inputs inputs = new Inputs(timeMillis, commands, parts);
     List<Result> results = new ArrayList<>(commands.size());

@@ -93,9 +93,8 @@ final class Figures {
     return table[home(table, key)];
   }
 
-  /** One asset's rows lie together, so this takes in the next row too. */
-  long touchRows(long[] table, long key) {
-    int row = home(table, key);
+  /** One asset's rows lie together, so this takes in the row after their home too. */
+  static long touchRows(long[] table, int row) {
     return table[row] + table[Math.min(row + 2 * WIDTH, table.length) - 1];
   }
 
@@ -235,8 +234,8 @@ final class Figures {
     return row;
   }
 
-  private int home(long[] table, long key) {
-    long spread = salt.of(Figure.stem(key), 0) >>> Integer.SIZE;
+  int home(long[] table, long key) {
+    long spread = salt.of(Figure.stem(key)) >>> Integer.SIZE;
     return HEADER + WIDTH * (int) ((spread * capacity(table)) >>> Integer.SIZE);
   }
 

@@ -17,6 +17,9 @@ public final class HoldingLookahead {
   private final long[] keys;
   private final boolean[] waitedOn;
 
+  /** Of each holding in its account's table, and in the ledger's. */
+  private final int[] homes;
+
   /** Of the holdings that are known by name. Those fill the other arrays from their ends. */
   private final long[] nameDigests;
 
@@ -30,6 +33,7 @@ public final class HoldingLookahead {
     ids = new int[most];
     keys = new long[most];
     waitedOn = new boolean[most];
+    homes = new int[2 * most];
     nameDigests = new long[most];
   }
 
@@ -83,26 +87,33 @@ public final class HoldingLookahead {
     return sum;
   }
 
+  /** Only an institution has waiters. Elsewhere a few omnibuses' rows and names stay warm. */
   public long loadTables() {
     long sum = 0;
     for (int i = 0; i < size; i++) {
-      sum += accounts.holdings.touch(ids[i]);
-    }
-    long[] whole = totals.whole();
-    for (int i = 0; i < size; i++) {
-      sum += accounts.figures.touchRows(whole, keys[i]);
+      sum += accounts.holdings.table(ids[i]).length;
     }
     for (int i = 0; waiters != null && i < size; i++) {
+      sum += accounts.rows.touch(ids[i]);
       sum += waitedOn[i] ? waiters.touch(ids[i], Figure.packedAsset(keys[i])) : 0;
     }
     return sum;
   }
 
-  /** It forgets them too. */
+  /** It forgets them too. The places are found first, so that nothing lies between the loads. */
   public long loadRows() {
+    long[] whole = totals.whole();
+    for (int i = 0; i < size; i++) {
+      homes[2 * i] = accounts.figures.home(accounts.holdings.table(ids[i]), keys[i]);
+      homes[2 * i + 1] = accounts.figures.home(whole, keys[i]);
+    }
     long sum = 0;
     for (int i = 0; i < size; i++) {
-      sum += accounts.holdings.touch(ids[i], keys[i]) + accounts.names.touchName(ids[i]);
+      sum += Figures.touchRows(accounts.holdings.table(ids[i]), homes[2 * i]);
+      sum += Figures.touchRows(whole, homes[2 * i + 1]);
+    }
+    for (int i = 0; waiters != null && i < size; i++) {
+      sum += accounts.names.touchName(ids[i]);
     }
     size = 0;
     return sum;

@@ -183,12 +183,9 @@ final class Holdings {
         : figures.add(table, rows.get(account, KEY), firstOf(numbers), secondOf(numbers));
   }
 
-  long touch(int account) {
-    return rows.touch(account) + tables.get(account).length;
-  }
-
-  long touch(int account, long key) {
-    return figures.touchRows(tables.get(account), key);
+  /** Or {@link Figures#NONE}. The caller must not change it. */
+  long[] table(int account) {
+    return tables.get(account);
   }
 
   Holdings freeze(AccountRows frozenRows) {

@@ -137,6 +137,7 @@ public final class Context {
       return new Result.Refused(Refusal.LIMIT_LOWERED, Field.VALUE);
     }
     Result result = limits.raise(limit, value);
+    memory.measureAnew();
     if (limit == Limit.POSTINGS_DAYS && result.equals(Result.DONE)) {
       closures.noteKeepingTime();
     }
@@ -146,6 +147,7 @@ public final class Context {
   /** Unlike an operator's raise, it does not ask how much is in use. */
   public void limitMemory(int mib) {
     limits.raise(Limit.MEMORY_MIB, mib);
+    memory.measureAnew();
   }
 
   public Memory memory() {

@@ -31,9 +31,11 @@ public final class Memory {
   private static final int SPARE_BYTES_A_RECORD = 1 << 16;
 
   private static final int MOST_UNMEASURED = 256;
+  private static final int UNKNOWN = -1;
 
   private final LoggedLimits limits;
   private int unmeasuredRecords;
+  private int mostExpects = UNKNOWN;
   private final LongSupplier nowMillis;
   private LongSupplier usedBytes = () -> 0;
   private LongSupplier bookBytes = () -> 0;
@@ -86,9 +88,13 @@ public final class Memory {
     return isFarFromFull() || isBelow(100);
   }
 
-  /** So that every replica measures at the same messages, whenever it was restored. */
-  public void beginEntry() {
+  /**
+   * Forgets what it has measured. Call it before each entry, so that every replica measures at the
+   * same messages, whenever it was restored.
+   */
+  public void measureAnew() {
     unmeasuredRecords = 0;
+    mostExpects = UNKNOWN;
   }
 
   /** Then one measure serves for many records, unless their entry ends first. */
@@ -106,9 +112,16 @@ public final class Memory {
 
   /**
    * The room for EXPECTs in one tree that the children share: half of what the book leaves for new
-   * work, so that none can fill the memory.
+   * work, so that none can fill the memory. It is reckoned once in an entry.
    */
   public int mostExpects() {
+    if (mostExpects == UNKNOWN) {
+      mostExpects = reckonMostExpects();
+    }
+    return mostExpects;
+  }
+
+  private int reckonMostExpects() {
     Limits now = limits.current();
     long part = now.memoryBytes() / BOOK_PARTS;
     long left = now.memoryBytes() / 100 * NEW_WORK_PERCENT - bookBytes.getAsLong() / part * part;
@@ -119,7 +132,7 @@ public final class Memory {
     Share latest = new Share(size, nowMillis.getAsLong() + SHARE_MILLIS);
     Share before = Objects.requireNonNullElse(share(), latest);
     boolean wasLess = before.size().percentFull(usedBytes()) > size.percentFull(usedBytes());
-    unmeasuredRecords = 0;
+    measureAnew();
     shares = new Shares(wasLess ? before : latest, latest);
     return Result.DONE;
   }

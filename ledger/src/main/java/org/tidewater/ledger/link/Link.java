@@ -142,8 +142,7 @@ public final class Link {
 
   /** Sends the parent a message from below, under this ledger's own via. */
   public void passUp(MessageView message, Via own) {
-    message.writeForParent(own, outbox.next());
-    digest.sent(nameHash, message.sum() + own.bits());
+    digest.sent(nameHash, message.writeForParent(own, outbox.next()) + own.bits());
   }
 
   public void sendLocked(Tree tree, HashLock hash, long cutoffMillis, long proof, long seal) {

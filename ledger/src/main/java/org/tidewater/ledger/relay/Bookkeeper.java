@@ -21,6 +21,7 @@ final class Bookkeeper {
   private final Context context;
   private final Book book;
   private final Gate gate;
+  private final boolean isFund;
   private final CheckedNumber settled = new CheckedNumber();
   private final CheckedNumber refunded = new CheckedNumber();
 
@@ -28,6 +29,7 @@ final class Bookkeeper {
     this.context = context;
     this.book = book;
     this.gate = gate;
+    this.isFund = context.config().isFund();
   }
 
   /**
@@ -119,7 +121,7 @@ final class Bookkeeper {
             above,
             decision,
             false,
-            context.config().isFund() ? record.scope() : null));
+            isFund ? record.scope() : null));
   }
 
   long settled() {

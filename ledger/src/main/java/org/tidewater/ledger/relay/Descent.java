@@ -63,7 +63,7 @@ public final class Descent {
     if (!sender.equals(gate.parent())
         || record == null
         || !gate.goesToParent(record)
-        || !isSound(message, record)) {
+        || (message.type() == MessageView.Type.READY && record.kind() != Kind.TRADE)) {
       context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
       return;
     }
@@ -77,14 +77,6 @@ public final class Descent {
       case REFUNDED -> refund(record);
       default -> gone(record);
     }
-  }
-
-  private boolean isSound(MessageView message, OpenRecord record) {
-    return switch (message.type()) {
-      case READY -> record.kind() == Kind.TRADE;
-      case SETTLED -> record.isPayment() || book.hasRoomFor(record.leg());
-      default -> true;
-    };
   }
 
   /** On the word of the parent or of this ledger's venue, as are the next two. */
@@ -134,14 +126,19 @@ public final class Descent {
 
   /** Rule 12. */
   private void settleFromAbove(OpenRecord lock, MessageView posting) {
+    Asset asset = lock.asset();
+    long total = book.total(asset) + (lock.isPayment() ? -lock.units() : lock.units());
+    if (total < 0 && !lock.isPayment()) { // It has overflowed.
+      context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
+      return;
+    }
     settle(
         lock,
         new Cause.Proof(posting.hash(), posting.secret()),
         posting.seal(),
         HolderCode.ABOVE,
         null);
-    Asset asset = lock.asset();
-    if (posting.balance() != book.total(asset) - context.aftermath().unbooked(asset)) {
+    if (posting.balance() != total - context.aftermath().unbooked(asset)) {
       context.raise(Alarm.OMNIBUS_MISMATCH);
     }
   }

@@ -18,6 +18,11 @@ public record Salt(long secret) {
         mix(mix(secret, hash.word0(), hash.word1()), hash.word2(), hash.word3()), qualifier, 0);
   }
 
+  /** Only the upper half is well spread. */
+  public long of(long key) {
+    return mix(secret, key, 0) * GOLDEN_RATIO;
+  }
+
   public long of(long first, long second) {
     return mix(mix(secret, first, second), 0, 0);
   }

@@ -235,10 +235,18 @@ public final class MessageView {
     return field == Layout.ABSENT ? 0 : ByteReader.longAt(bytes, start + field);
   }
 
-  /** Writes one that goes up as the parent is to see it: one step nearer, and with this via. */
-  public void writeForParent(Via own, ByteWriter out) {
-    int at = out.size();
-    byte[] copy = out.writeRaw(bytes, start, layout.end).array();
+  /**
+   * Writes one that goes up as the parent is to see it: one step nearer, and with this via. Returns
+   * a sum of all its bytes as it came, but its mark.
+   */
+  public long writeForParent(Via own, ByteWriter out) {
+    int at = out.extend(layout.end);
+    byte[] copy = out.array();
+    int last = layout.end - Long.BYTES;
+    long sum = copyWord(last, copy, at);
+    for (int word = 0; word < last; word += Long.BYTES) {
+      sum += copyWord(word, copy, at);
+    }
     copy[at] = (byte) MessageCodec.marked(bytes[start] & ~MessageCodec.MARKED, own.isPresent());
     if (layout.terms != Layout.ABSENT && scope().isInternal()) {
       copy[at + layout.terms + Layout.SCOPE] = scope().atParent().toByte();
@@ -246,15 +254,13 @@ public final class MessageView {
     if (own.isPresent()) {
       own.write(out);
     }
+    return sum;
   }
 
-  /** A sum of all its bytes but its mark. */
-  public long sum() {
-    long sum = word(layout.end - Long.BYTES);
-    for (int at = 0; at < layout.end - Long.BYTES; at += Long.BYTES) {
-      sum += ByteReader.longAt(bytes, start + at);
-    }
-    return sum;
+  private long copyWord(int place, byte[] copy, int copyStart) {
+    long word = ByteReader.longAt(bytes, start + place);
+    ByteWriter.putLong(copy, copyStart + place, word);
+    return word;
   }
 
   public Message toMessage() {

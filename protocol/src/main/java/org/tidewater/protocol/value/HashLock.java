@@ -7,7 +7,7 @@ import org.tidewater.protocol.wire.ByteWriter;
 public record HashLock(long word0, long word1, long word2, long word3)
     implements Comparable<HashLock> {
   public void write(ByteWriter out) {
-    out.writeLong(word0).writeLong(word1).writeLong(word2).writeLong(word3);
+    out.writeLongs(word0, word1, word2, word3);
   }
 
   public static HashLock read(ByteReader in) {

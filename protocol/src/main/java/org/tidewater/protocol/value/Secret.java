@@ -14,7 +14,7 @@ public record Secret(long word0, long word1, long word2, long word3) {
   }
 
   public void write(ByteWriter out) {
-    out.writeLong(word0).writeLong(word1).writeLong(word2).writeLong(word3);
+    out.writeLongs(word0, word1, word2, word3);
   }
 
   public static Secret read(ByteReader in) {

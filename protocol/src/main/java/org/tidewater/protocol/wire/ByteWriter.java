@@ -186,7 +186,25 @@ public final class ByteWriter {
     return Arrays.copyOf(bytes, size);
   }
 
-  private int extend(int length) {
+  public static void putLong(byte[] bytes, int at, long value) {
+    LONG.set(bytes, at, value);
+  }
+
+  /** Appends four words, such as a hash's. */
+  public ByteWriter writeLongs(long first, long second, long third, long fourth) {
+    if (bytes.length - size < 4 * Long.BYTES) {
+      return writeLong(first).writeLong(second).writeLong(third).writeLong(fourth);
+    }
+    int at = extend(4 * Long.BYTES);
+    putLong(bytes, at, first);
+    putLong(bytes, at + Long.BYTES, second);
+    putLong(bytes, at + 2 * Long.BYTES, third);
+    putLong(bytes, at + 3 * Long.BYTES, fourth);
+    return this;
+  }
+
+  /** Appends so many bytes, which the caller must set in the {@link #array}. Returns their place. */
+  public int extend(int length) {
     if (length > bytes.length - size) {
       makeRoom(length);
     }
