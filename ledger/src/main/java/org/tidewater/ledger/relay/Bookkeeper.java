@@ -58,13 +58,12 @@ final class Bookkeeper {
     }
     long balance = book.settle(child.omnibus, asset, record.units(), direction, cause);
     child.omnibus.markPosted(asset, cause.childPosition());
+    Seal seal =
+        context.config().role().isHub()
+            ? above.passedDown(record.kind(), asset.tree())
+            : seal(record, child, cause.childPosition(), other);
     child.link.sendSettled(
-        asset.tree(),
-        record.cutoffMillis(),
-        direction,
-        proof.secret(),
-        balance,
-        seal(record, child, cause.childPosition(), other).bits());
+        asset.tree(), record.cutoffMillis(), direction, proof.secret(), balance, seal.bits());
   }
 
   /** A custodian or a bank needs none: its parent has seen all that it has. */
