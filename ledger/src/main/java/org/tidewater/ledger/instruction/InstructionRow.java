@@ -22,6 +22,7 @@ import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.liquidity.Approach;
 import org.tidewater.ledger.liquidity.Claimant;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
+import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.ledger.table.RowLayout;
 import org.tidewater.ledger.table.RowLayout.Field;
 import org.tidewater.ledger.table.Rows;
@@ -71,6 +72,7 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
   private static final Field INSTRUCTED_DEADLINE = LAYOUT.moment();
   private static final Field BLOCKERS = LAYOUT.bits(16);
   private static final Field SCALED_FOR = LAYOUT.bits(31);
+  private static final Field CODE = LAYOUT.bits(32);
   private static final Field NUMBER = LAYOUT.word();
   private static final Field NOT_BEFORE = LAYOUT.word();
   private static final Field TIMER = LAYOUT.word();
@@ -98,6 +100,7 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
       long number, ClientId client, Command.Instruct request, Book book, ByteWriter scratch) {
     Order.Settle order = (Order.Settle) request.order();
     set(NUMBER, number);
+    set(CODE, HolderCode.of(client, request.reference()));
 
     set(STEPS_UP, order.scope().stepsUp() + 1);
 
@@ -123,6 +126,11 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
   @Override
   public long number() {
     return get(NUMBER);
+  }
+
+  /** Its {@link HolderCode}. */
+  public int code() {
+    return (int) get(CODE);
   }
 
   Details details() {

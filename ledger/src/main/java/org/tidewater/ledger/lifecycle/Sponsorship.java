@@ -155,6 +155,11 @@ public final class Sponsorship implements Sponsor<InstructionRow> {
     }
 
     @Override
+    public int code() {
+      return row.code();
+    }
+
+    @Override
     public int slot() {
       return row.slot();
     }

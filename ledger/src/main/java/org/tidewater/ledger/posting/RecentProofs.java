@@ -28,7 +28,7 @@ final class RecentProofs {
     int slot = LineFormat.slotOf(hash);
     hashes.set(slot, hash);
     references[REFERENCE_BYTES * slot] = 0;
-    checksums[slot] = checksumOf(slot);
+    checksums[slot] = 0;
   }
 
   /** Notes the reference for a hash that it has, and returns whether that is no change. */
@@ -38,20 +38,23 @@ final class RecentProofs {
         reference, 0, reference.length, references, at + 1, at + 1 + references[at])) {
       return true;
     }
-    references[at] = (byte) (reference.length < REFERENCE_BYTES ? reference.length : 0);
-    System.arraycopy(reference, 0, references, at + 1, references[at]);
-    checksums[LineFormat.slotOf(hash)] = checksumOf(LineFormat.slotOf(hash));
+    int length = reference.length < REFERENCE_BYTES ? reference.length : 0;
+    references[at] = (byte) length;
+    System.arraycopy(reference, 0, references, at + 1, length);
+    checksums[LineFormat.slotOf(hash)] = checksumOf(reference, 0, length);
     return false;
   }
 
   private int verifiedPlaceOf(HashLock hash) {
     int slot = LineFormat.slotOf(hash);
-    Damage.check(checksums[slot] == checksumOf(slot), "a recent reference");
-    return REFERENCE_BYTES * slot;
+    int at = REFERENCE_BYTES * slot;
+    Damage.check(
+        checksums[slot] == checksumOf(references, at + 1, references[at]), "a recent reference");
+    return at;
   }
 
-  private int checksumOf(int slot) {
-    return Damage.checksum(references, REFERENCE_BYTES * slot, REFERENCE_BYTES);
+  private static int checksumOf(byte[] bytes, int from, int length) {
+    return length == 0 ? 0 : length + Damage.checksum(bytes, from, length);
   }
 
   void write(ByteWriter out) {

@@ -14,12 +14,14 @@ import org.tidewater.ledger.view.RecentPeak;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageView;
 import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.value.Via;
 
 /** The way up a relay: it records each EXPECT and LOCK, and passes them on with their answers. */
 final class Ascent {
   private final Context context;
+  private final Role role;
   private final Tree tree;
   private final Book book;
   private final Gate gate;
@@ -42,6 +44,7 @@ final class Ascent {
       OwedRefusals owed,
       BiConsumer<MessageView, OpenRecord> venue) {
     this.context = context;
+    this.role = context.config().role();
     this.tree = tree;
     this.book = book;
     this.gate = gate;
@@ -59,7 +62,7 @@ final class Ascent {
       return;
     }
     OpenRecord record = take(child, message);
-    if (record != null && !sendUp(message, record)) {
+    if (record != null && !sendUp(child, message, record)) {
       venue.accept(message, record);
     }
   }
@@ -68,7 +71,7 @@ final class Ascent {
   void fromBelow(Holder holder, Message.Up sent) {
     MessageView message = MessageView.of(sent);
     OpenRecord record = take(holder, message);
-    if (record != null && !sendUp(message, record)) {
+    if (record != null && !sendUp(holder, message, record)) {
       context.later(() -> {
         OpenRecord stillOpen = records.namedBy(message);
         if (stillOpen != null) {
@@ -144,24 +147,35 @@ final class Ascent {
    * False where this ledger decides. The outbox is part of this log entry, so a secret and the duty
    * to pass it on are saved together.
    */
-  private boolean sendUp(MessageView message, OpenRecord record) {
+  private boolean sendUp(Holder holder, MessageView message, OpenRecord record) {
     Link parent = gate.parent();
     if (parent == null || !gate.goesToParent(record)) {
       return false;
     }
-    boolean isNew = message.type() == MessageView.Type.EXPECT || record.isPayment();
-    parent.passUp(message, isNew ? viaOf(record) : Via.NONE);
+    Via via =
+        switch (message.type()) {
+          case EXPECT -> viaOfExpect(holder, message.hash());
+          case LOCK -> viaOfLock(holder, message.hash(), message.cutoffMillis());
+          default -> Via.NONE;
+        };
+    parent.passUp(message, via);
     return true;
   }
 
-  /** An institution gives none with an EXPECT, whose retries would show if the holder changed. */
   Via viaOf(OpenRecord record) {
-    long cutoffMillis = record.isPayment() ? record.cutoffMillis() : 0;
-    Role role = context.config().role();
-    return record.isPayment() || role.isHub()
-        ? context
-            .seals()
-            .via(HolderCode.forParent(holders.codeOf(record), role), record.hash(), cutoffMillis)
+    return record.isPayment()
+        ? viaOfLock(holders.of(record), record.hash(), record.cutoffMillis())
+        : viaOfExpect(holders.of(record), record.hash());
+  }
+
+  private Via viaOfLock(Holder holder, HashLock hash, long cutoffMillis) {
+    return context.seals().via(HolderCode.forParent(holder.code(), role), hash, cutoffMillis);
+  }
+
+  /** An institution gives none, since the retries would show if the holder had changed. */
+  private Via viaOfExpect(Holder holder, HashLock hash) {
+    return role.isHub()
+        ? context.seals().via(holder instanceof Child ? holder.code() : HolderCode.OWN, hash, 0)
         : Via.NONE;
   }
 

@@ -14,10 +14,8 @@ public sealed interface Holder permits Child, Holder.Owner {
   /** Tells it from the others of its kind, in this replica's memory only. */
   int slot();
 
-  /** Names it in a seal. */
-  default int code() {
-    return HolderCode.OWN;
-  }
+  /** Its {@link HolderCode}. */
+  int code();
 
   /** One of this ledger's own instructions, which speaks to the relay just as a child does. */
   non-sealed interface Owner extends Holder {

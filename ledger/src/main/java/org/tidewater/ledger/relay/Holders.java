@@ -2,7 +2,6 @@ package org.tidewater.ledger.relay;
 
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.seal.HolderCode;
@@ -25,13 +24,7 @@ final class Holders {
   }
 
   int codeOf(OpenRecord record) {
-    if (!record.isOwn()) {
-      return children.at(record.holderSlot()).code();
-    } else if (!record.isPayment()) {
-      return HolderCode.OWN;
-    }
-    Cause.Origin origin = owners.apply(record.holderSlot()).origin();
-    return HolderCode.of(origin.client(), origin.reference());
+    return record.isOwn() && !record.isPayment() ? HolderCode.OWN : of(record).code();
   }
 
   void tell(Holder holder, Message.Down message) {
