@@ -244,6 +244,13 @@ final class HostedReplica {
     }
   }
 
+  void suspect(HostId silent) {
+    int leader = member.raft().leader();
+    if (leader != Vote.NOBODY && config.members().get(leader).equals(silent)) {
+      loop.agenda().wakeBy(number, member.raft().suspectLeader());
+    }
+  }
+
   private void stayAwake() {
     awakeUntilMillis = loop.nowMillis() + AWAKE_MILLIS;
   }
@@ -267,6 +274,8 @@ final class HostedReplica {
           PeerMessage.Cleared _,
           PeerMessage.Bookmarked _,
           PeerMessage.Recall _,
+          PeerMessage.Reminded _,
+          PeerMessage.Terms _,
           PeerMessage.Digest _,
           PeerMessage.CopyRequest _,
           PeerMessage.CopyPart _,

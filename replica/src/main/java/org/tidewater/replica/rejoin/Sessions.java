@@ -91,6 +91,10 @@ public final class Sessions implements PeerSender {
     begin(new Epoch(random.nextLong(), epoch.round()));
   }
 
+  long incarnation() {
+    return epoch.incarnation();
+  }
+
   private void begin(Epoch next) {
     epoch = next;
     for (Session session : sessions) {
@@ -123,7 +127,7 @@ public final class Sessions implements PeerSender {
     return IntStream.range(0, sessions.size()).filter(peer -> peer != self);
   }
 
-  private void greet(int peer) {
+  void greet(int peer) {
     Session session = sessions.get(peer);
     long now = clock.monotonicMillis();
     if (now >= session.nextGreetingMillis) {
