@@ -1,9 +1,5 @@
 package org.tidewater.ledger;
 
-import static org.tidewater.ledger.relay.RecordLookahead.Use.ADD;
-import static org.tidewater.ledger.relay.RecordLookahead.Use.POST;
-import static org.tidewater.ledger.relay.RecordLookahead.Use.READ;
-
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.HoldingLookahead;
@@ -20,9 +16,6 @@ import org.tidewater.ledger.table.Digests;
 import org.tidewater.ledger.trade.PartyLookahead;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageView;
-import org.tidewater.protocol.value.Attempt;
-import org.tidewater.protocol.value.Cutoff;
-import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Tree;
 
@@ -134,12 +127,12 @@ final class Lookahead {
     }
     parties.instruction(request, order, hash);
     Split gets = order.gets();
-    if (gets != null) {
-      receiver(gets.asset().tree(), hash, ADD);
+    RecordLookahead receiving = gets == null ? null : in(gets.asset().tree());
+    if (receiving != null) {
+      receiving.ownExpect(hash);
     }
-    if (order.mayBid()) {
-      Cutoff cutoff = context.ladder().bidCutoff(nowMillis, order.deadline());
-      payment(Tree.CASH, new Attempt(hash, cutoff), ADD);
+    if (order.mayBid() && cash != null) {
+      cash.ownLock(hash, context.ladder().bidCutoff(nowMillis, order.deadline()).epochMillis());
     }
   }
 
@@ -148,23 +141,18 @@ final class Lookahead {
       venue.note(sender, message);
     }
     RecordLookahead records = in(message.tree());
-    if (records == null) {
-      return;
+    if (records != null) {
+      records.note(sender, message);
     }
-    HashLock hash = message.hash();
-    switch (message.type()) {
-      case EXPECT -> records.receiver(hash, ADD);
-      case LOCK -> lock(sender, message, records);
-      case READY, LOCKED -> answeredByLock(message, records);
-      case CLAIM, WITHDRAW, GONE, DECLINE -> records.receiver(hash, READ);
-      case SETTLED, REFUNDED -> {
-        if (message.direction() == Direction.OUT) {
-          records.payment(hash, message.cutoffMillis(), POST);
-        } else {
-          records.receiver(hash, POST);
-        }
-      }
+    if (parties != null && securities != null && asksForShares(message)) {
+      securities.ownLock(message.hash(), message.cutoffMillis());
     }
+  }
+
+  /** A seller answers READY and LOCKED, which come down the cash tree, by locking its shares. */
+  private static boolean asksForShares(MessageView message) {
+    return message.tree() == Tree.CASH
+        && (message.type() == MessageView.Type.LOCKED || message.type() == MessageView.Type.READY);
   }
 
   void note(Link sender, Message message) {
@@ -172,33 +160,6 @@ final class Lookahead {
       boxes.note(sender, mail);
     } else if (venue != null) {
       venue.note(message);
-    }
-  }
-
-  private void lock(Link sender, MessageView lock, RecordLookahead records) {
-    records.payment(lock.hash(), lock.cutoffMillis(), ADD);
-    records.omnibus(sender, lock.asset());
-  }
-
-  /** A seller answers READY and LOCKED, which come down the cash tree, by locking its shares. */
-  private void answeredByLock(MessageView message, RecordLookahead records) {
-    records.receiver(message.hash(), READ);
-    if (message.tree() == Tree.CASH && securities != null) {
-      securities.payment(message.hash(), message.cutoffMillis(), ADD);
-    }
-  }
-
-  private void receiver(Tree tree, HashLock hash, RecordLookahead.Use use) {
-    RecordLookahead records = in(tree);
-    if (records != null) {
-      records.receiver(hash, use);
-    }
-  }
-
-  private void payment(Tree tree, Attempt attempt, RecordLookahead.Use use) {
-    RecordLookahead records = in(tree);
-    if (records != null) {
-      records.payment(attempt, use);
     }
   }
 

@@ -281,6 +281,25 @@ public final class OpenRecord extends Row {
     return new Deadline(get(DEADLINE));
   }
 
+  // For a lookahead, which needs no handle and no check for damage.
+
+  static boolean isOwn(Rows<Void> rows, int slot) {
+    return rows.peek(slot, OWN) != 0;
+  }
+
+  static int holderSlot(Rows<Void> rows, int slot) {
+    return (int) rows.peek(slot, HOLDER);
+  }
+
+  static Asset asset(Rows<Void> rows, int slot) {
+    return new Asset(rows.peek(slot, ASSET));
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  static Direction direction(Rows<Void> rows, int slot) {
+    return rows.peek(slot, STATE) == State.OUTGOING.ordinal() ? Direction.OUT : Direction.IN;
+  }
+
   /** Rule 5. */
   public boolean hasTermsOf(OpenRecord other) {
     return get(KIND) == other.get(KIND)

@@ -4,21 +4,15 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.HoldingLookahead;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.table.Rows;
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.message.MessageView;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 
-/** Loads the records of one tree that some messages are about to need, and finds their holders. */
+/**
+ * Loads the records of one tree that some messages are about to need, and finds their holders. They
+ * are listed by what will be done with them, so that no loop has to ask.
+ */
 public final class RecordLookahead {
-  /** What will be done with a record. */
-  public enum Use {
-    ADD,
-    READ,
-    /** It ends, and its accounts change. */
-    POST
-  }
-
   /** Hears of the instructions that hold records. */
   public interface Owners {
     void told(int slot);
@@ -26,103 +20,119 @@ public final class RecordLookahead {
     void posted(int slot, Direction direction);
   }
 
+  /** Records that one stretch names. */
+  private final class Named {
+    /** Their digests, and then the slots of those that are found. */
+    final long[] keys;
+
+    int size;
+
+    Named(int most) {
+      keys = new long[most];
+    }
+
+    void add(HashLock hash, long qualifier) {
+      keys[size++] = records.digestOf(hash, qualifier);
+    }
+
+    long loadKeys() {
+      return records.index().touch(keys, size);
+    }
+
+    long loadRows() {
+      int found = 0;
+      for (int i = 0; i < size; i++) {
+        int slot = records.index().guess(keys[i]);
+        keys[found] = slot;
+        found += slot == Rows.NONE ? 0 : 1;
+      }
+      size = found;
+      long sum = 0;
+      for (int i = 0; i < found; i++) {
+        sum += records.rows().touch(slot(i));
+      }
+      return sum;
+    }
+
+    int slot(int place) {
+      return (int) keys[place];
+    }
+  }
+
   private final Records records;
   private final Children children;
   private final HoldingLookahead holdings;
-  private final long[] digests;
-  private final Use[] uses;
-  private final int[] slots;
+  private final Named added;
+  private final Named read;
 
-  /** Of each record's child. */
-  private final int[] childSlots;
-
-  private int size;
-  private int added;
+  /** They end, and their accounts change. */
+  private final Named posted;
 
   RecordLookahead(Records records, Children children, HoldingLookahead holdings, int mostKeys) {
-    this.childSlots = new int[mostKeys];
     this.records = records;
     this.children = children;
     this.holdings = holdings;
-    this.digests = new long[mostKeys];
-    this.uses = new Use[mostKeys];
-    this.slots = new int[mostKeys];
+    this.added = new Named(mostKeys);
+    this.read = new Named(mostKeys);
+    this.posted = new Named(mostKeys);
   }
 
-  public void receiver(HashLock hash, Use use) {
-    note(hash, Records.RECEIVER, use);
-  }
-
-  public void payment(Attempt attempt, Use use) {
-    note(attempt.hash(), attempt.cutoff().epochMillis(), use);
-  }
-
-  public void payment(HashLock hash, long cutoffMillis, Use use) {
-    note(hash, cutoffMillis, use);
-  }
-
-  private void note(HashLock hash, long qualifier, Use use) {
-    added += use == Use.ADD ? 1 : 0;
-    uses[size] = use;
-    digests[size++] = records.digestOf(hash, qualifier);
-  }
-
-  public void omnibus(Link sender, Asset asset) {
-    Child child = children.on(sender);
+  public void note(Link sender, MessageView message) {
+    Named list =
+        switch (message.type()) {
+          case EXPECT, LOCK -> added;
+          case SETTLED, REFUNDED -> posted;
+          case READY, LOCKED, CLAIM, WITHDRAW, GONE, DECLINE -> read;
+        };
+    list.add(message.hash(), Records.qualifierOf(message));
+    Child child = message.type() == MessageView.Type.LOCK ? children.on(sender) : null;
     if (child != null) {
-      holdings.note(child.account, asset, false);
+      holdings.note(child.account, message.asset(), false);
     }
+  }
+
+  /** An instruction here is about to send it, as for the next. */
+  public void ownExpect(HashLock hash) {
+    added.add(hash, Records.RECEIVER);
+  }
+
+  public void ownLock(HashLock hash, long cutoffMillis) {
+    added.add(hash, cutoffMillis);
   }
 
   public long loadKeys() {
-    long sum = 0;
-    for (int i = 0; i < size; i++) {
-      sum += records.index().touch(digests[i]);
-    }
-    return sum + records.rows().touchFree(added);
+    return added.loadKeys()
+        + read.loadKeys()
+        + posted.loadKeys()
+        + records.rows().touchFree(added.size);
   }
 
   public long loadRows() {
-    for (int i = 0; i < size; i++) {
-      slots[i] = uses[i] == Use.ADD ? Rows.NONE : records.index().guess(digests[i]);
-    }
-    long sum = 0;
-    for (int i = 0; i < size; i++) {
-      sum += slots[i] == Rows.NONE ? 0 : records.rows().touch(slots[i]);
-    }
-    return sum;
+    return read.loadRows() + posted.loadRows();
   }
 
   /** Notes what each record's holder will need, and forgets the records. */
   public long findHolders(@Nullable Owners owners) {
-    int held = 0;
-    for (int i = 0; i < size; i++) {
-      if (slots[i] != Rows.NONE) {
-        held += noteHolder(records.at(slots[i]), uses[i] == Use.POST, owners, held) ? 1 : 0;
+    Rows<Void> rows = records.rows();
+    for (int i = 0; owners != null && i < read.size; i++) {
+      if (OpenRecord.isOwn(rows, read.slot(i))) {
+        owners.told(OpenRecord.holderSlot(rows, read.slot(i)));
       }
     }
-    // A chain of five loads leads to an outbox, and only a loop this short has many on their way.
     long sum = 0;
-    for (int i = 0; i < held; i++) {
-      sum += children.at(childSlots[i]).link.touch();
-    }
-    size = 0;
-    added = 0;
-    return sum;
-  }
-
-  /** True if that is a child, which then takes this place in the arrays. */
-  private boolean noteHolder(OpenRecord record, boolean posts, @Nullable Owners owners, int place) {
-    if (!record.isOwn()) {
-      if (posts) {
-        holdings.note(children.at(record.holderSlot()).account, record.asset(), false);
+    for (int i = 0; i < posted.size; i++) {
+      int slot = posted.slot(i);
+      if (!OpenRecord.isOwn(rows, slot)) {
+        Child child = children.at(OpenRecord.holderSlot(rows, slot));
+        holdings.note(child.account, OpenRecord.asset(rows, slot), false);
+        sum += child.link.touch();
+      } else if (owners != null) {
+        owners.posted(OpenRecord.holderSlot(rows, slot), OpenRecord.direction(rows, slot));
       }
-      childSlots[place] = record.holderSlot();
-    } else if (owners != null && posts) {
-      owners.posted(record.holderSlot(), record.direction());
-    } else if (owners != null) {
-      owners.told(record.holderSlot());
     }
-    return !record.isOwn();
+    added.size = 0;
+    read.size = 0;
+    posted.size = 0;
+    return sum;
   }
 }
