@@ -79,7 +79,9 @@ final class CutoffCounts {
     long earliest = Long.MAX_VALUE;
     for (int at = 0; at < words.length; at += WIDTH) {
       earliest =
-          (int) get(words, at + COUNTS) > 0 ? Math.min(earliest, get(words, at + KEY) - 1) : earliest;
+          (int) get(words, at + COUNTS) > 0
+              ? Math.min(earliest, get(words, at + KEY) - 1)
+              : earliest;
     }
     return earliest;
   }

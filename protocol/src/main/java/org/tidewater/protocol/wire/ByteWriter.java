@@ -203,7 +203,9 @@ public final class ByteWriter {
     return this;
   }
 
-  /** Appends so many bytes, which the caller must set in the {@link #array}. Returns their place. */
+  /**
+   * Appends so many bytes, which the caller must set in the {@link #array}. Returns their place.
+   */
   public int extend(int length) {
     if (length > bytes.length - size) {
       makeRoom(length);
