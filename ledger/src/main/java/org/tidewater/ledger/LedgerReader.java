@@ -252,7 +252,9 @@ public interface LedgerReader {
   /** The first few of a client's changes that follow that number, or with -1 the oldest kept. */
   Change.Page changes(ClientId client, long after, int limit);
 
-  /** Grows with every outcome or change of any client: a cheap way to see that a stream has more. */
+  /**
+   * Grows with every outcome or change of any client: a cheap way to see that a stream has more.
+   */
   long newsCount();
 
   long outcomeCount();

@@ -44,7 +44,9 @@ public final class ChangeClient {
     return page(null, 1)
         .thenCompose(seen ->
             ledger.post(
-                new Query("changes/stop").with("changes_revision", seen.changesRevision()).toString(),
+                new Query("changes/stop")
+                    .with("changes_revision", seen.changesRevision())
+                    .toString(),
                 Map.of(),
                 DONE));
   }

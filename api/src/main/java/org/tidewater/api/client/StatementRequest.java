@@ -38,7 +38,6 @@ public record StatementRequest(
         account, null, null, null, format, Consistency.FRESH, day.toString());
   }
 
-
   /** All that is kept of one account or group, as fresh JSON. */
   public static StatementRequest of(@Nullable String account) {
     return new StatementRequest(

@@ -243,8 +243,7 @@ public final class Subscription implements AutoCloseable {
 
     private void deliver(Item item) {
       try {
-        if (item.number != seen + 1
-            && item.number <= Math.max(seen, LEAST_AFTER_A_RESTORE)) {
+        if (item.number != seen + 1 && item.number <= Math.max(seen, LEAST_AFTER_A_RESTORE)) {
           throw new IllegalStateException("event " + item.number + " followed event " + seen);
         }
         seen = item.number;

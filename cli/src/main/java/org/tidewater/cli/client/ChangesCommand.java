@@ -29,7 +29,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "changes",
     sortOptions = false,
-    description = "Prints each change of status, outcome and allegement, once you have started them.")
+    description =
+        "Prints each change of status, outcome and allegement, once you have started them.")
 public final class ChangesCommand extends LedgerCommand {
   @Option(names = "--start", description = "Has the ledger keep this client's changes from now on.")
   private boolean start;
@@ -40,7 +41,8 @@ public final class ChangesCommand extends LedgerCommand {
   @Option(
       names = "--after",
       paramLabel = "NUMBER",
-      description = "Begins after this change (default: the oldest kept, or with --follow only new ones).")
+      description =
+          "Begins after this change (default: the oldest kept, or with --follow only new ones).")
   private @Nullable Long after;
 
   @Option(names = "--follow", description = "Prints them as they happen, across any failover.")

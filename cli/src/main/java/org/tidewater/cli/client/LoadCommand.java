@@ -58,7 +58,9 @@ public final class LoadCommand extends LedgerCommand {
       description = "For positions: the account that holds them now.")
   private @Nullable String from;
 
-  @Option(names = "--issue", description = "For positions at a root, in place of --from: issues them.")
+  @Option(
+      names = "--issue",
+      description = "For positions at a root, in place of --from: issues them.")
   private boolean issues;
 
   @Option(
@@ -119,7 +121,8 @@ public final class LoadCommand extends LedgerCommand {
       send(
           held.stream()
               .map(one ->
-                  new MoveRequest(one.reference(), source, one.account(), one.asset(), one.amount()))
+                  new MoveRequest(
+                      one.reference(), source, one.account(), one.asset(), one.amount()))
               .toList(),
           one -> one.to() + " " + one.asset(),
           client::move);
@@ -150,7 +153,9 @@ public final class LoadCommand extends LedgerCommand {
   }
 
   private static BigDecimal sum(Stream<SupplyRequest> positions) {
-    return positions.map(one -> new BigDecimal(one.amount())).reduce(BigDecimal.ZERO, BigDecimal::add);
+    return positions
+        .map(one -> new BigDecimal(one.amount()))
+        .reduce(BigDecimal.ZERO, BigDecimal::add);
   }
 
   private static boolean isKnown(LedgerClient client, String reference) {

@@ -22,7 +22,9 @@ import picocli.CommandLine.Parameters;
       "Exits 0 if no request was rejected or denied."
     })
 public final class SendCommand extends LedgerCommand {
-  @Parameters(paramLabel = "FILE", description = "sese.023, sese.020, sese.021 and sese.030 messages.")
+  @Parameters(
+      paramLabel = "FILE",
+      description = "sese.023, sese.020, sese.021 and sese.030 messages.")
   private Path file = Path.of("");
 
   @Option(names = "--by-name", description = "Matches each sese.023 that has no ticket by name.")
@@ -56,7 +58,11 @@ public final class SendCommand extends LedgerCommand {
     note(
         answer.problems() > 0
             ? "an instruction is malformed, and nothing in this file was carried out"
-            : answer.accepted() + " accepted, " + answer.refused() + " refused" + freshness.caveat());
+            : answer.accepted()
+                + " accepted, "
+                + answer.refused()
+                + " refused"
+                + freshness.caveat());
     return answer.refused() + answer.problems() == 0;
   }
 }

@@ -72,13 +72,15 @@ class IsoDayTest {
       Predicate<Message> fits =
           one -> one.kind().equals(kind) && Stream.of(texts).allMatch(one.xml()::contains);
       LiveNetwork.await(
-          ledger + " hears a " + kind + " with " + List.of(texts), () -> heard.stream().anyMatch(fits));
+          ledger + " hears a " + kind + " with " + List.of(texts),
+          () -> heard.stream().anyMatch(fits));
       return heard.stream().filter(fits).findFirst().orElseThrow();
     }
 
     List<Message> send(String... all) throws Exception {
       return Message.allIn(
-          live.succeed("send --by-name --timeout 60 --ledger " + ledger, write(String.join("", all))));
+          live.succeed(
+              "send --by-name --timeout 60 --ledger " + ledger, write(String.join("", all))));
     }
 
     List<Message> read(String command) throws Exception {
@@ -135,7 +137,9 @@ class IsoDayTest {
     for (BackOffice office : List.of(manager, dealer)) {
       List<Message> kept = office.read("changes --iso");
       LiveNetwork.await("the stream has all", () -> office.heard.size() >= kept.size());
-      assertThat(office.heard).as("each once, and in order").startsWith(kept.toArray(Message[]::new));
+      assertThat(office.heard)
+          .as("each once, and in order")
+          .startsWith(kept.toArray(Message[]::new));
     }
     assertThat(dealer.heard).noneMatch(one -> one.xml().matches(".*(fund/|P-\\d|>30<|>60<).*"));
   }
@@ -174,7 +178,9 @@ class IsoDayTest {
   }
 
   private void aPooledBlockAcrossAFailover() throws Exception {
-    String paidByA = part(3, "fund/c", 10).replace("</SfkpgAcct>", "</SfkpgAcct><CshAcct><Prtry>fund/a</Prtry></CshAcct>");
+    String paidByA =
+        part(3, "fund/c", 10)
+            .replace("</SfkpgAcct>", "</SfkpgAcct><CshAcct><Prtry>fund/a</Prtry></CshAcct>");
     IsoSchemas.validate(paidByA);
     assertThat(manager.send(paidByA, part(1, "fund/a", 30)))
         .map(Message::status)
@@ -199,12 +205,20 @@ class IsoDayTest {
     assertThat(manager.heard.stream().filter(one -> one.kind().equals("sese.025")))
         .map(one ->
             one.atEach(
-                "AcctOwnrTxId", "PoolId", "SfkpgAcct/Id", "Unit", "CshAcct/Prtry", "SttldAmt/Amt", "TradId", "SctiesTxTp/Cd"))
+                "AcctOwnrTxId",
+                "PoolId",
+                "SfkpgAcct/Id",
+                "Unit",
+                "CshAcct/Prtry",
+                "SttldAmt/Amt",
+                "TradId",
+                "SctiesTxTp/Cd"))
         .containsExactly(
             "P-1 POOL fund/a 30 fund/a 300.00 venue-P-1 PORT",
             "P-2 POOL fund/b 60 fund/b 601.00 venue-P-2 PORT",
             "P-3 POOL fund/c 10 fund/a 100.00 venue-P-3 PORT");
-    assertThat(manager.read("advice --confirmation P-2")).containsExactly(manager.hears("sese.025", ">P-2<"));
+    assertThat(manager.read("advice --confirmation P-2"))
+        .containsExactly(manager.hears("sese.025", ">P-2<"));
     leader.start();
     live.awaitWhole();
   }
@@ -217,7 +231,9 @@ class IsoDayTest {
     manager.send(
         manager
             .instruct("M-2", "slip", "fund/a", 20)
-            .replace("</TradDtls>", "<SttlmInstrPrcgAddtlDtls>AMENDMENT/1</SttlmInstrPrcgAddtlDtls></TradDtls>"));
+            .replace(
+                "</TradDtls>",
+                "<SttlmInstrPrcgAddtlDtls>AMENDMENT/1</SttlmInstrPrcgAddtlDtls></TradDtls>"));
 
     assertThat(manager.hears("sese.025", ">M-2<").atEach("Unit", "TradTxCond/Cd", "SttlmTxCond/Cd"))
         .isEqualTo("20 NEGO RESI");
@@ -244,7 +260,9 @@ class IsoDayTest {
     dealer.send(dealer.instruct("D-4", "undone", ACCOUNT, 7));
     manager.hears("sese.024", ">M-4<", "<Mtchd");
 
-    assertThat(manager.send(manager.cancel("M-4"))).map(Message::status).containsExactly("PdgCxl CONF");
+    assertThat(manager.send(manager.cancel("M-4")))
+        .map(Message::status)
+        .containsExactly("PdgCxl CONF");
     dealer.hears("sese.024", ">D-4<", "CxlReqd");
     dealer.send(dealer.cancel("D-4"));
 
@@ -271,7 +289,11 @@ class IsoDayTest {
     assertThat(securities.each("Tx"))
         .map(one -> one.atEach("AcctOwnrTxId", "PstngQty//Unit", "PstngAmt/Amt", "PoolId"))
         .containsExactly(
-            "P-1 30 300.00 POOL", "M-2 20 200.00", "P-2 60 601.00 POOL", "M-3 5 50.00", "P-3 10 100.00 POOL");
+            "P-1 30 300.00 POOL",
+            "M-2 20 200.00",
+            "P-2 60 601.00 POOL",
+            "M-3 5 50.00",
+            "P-3 10 100.00 POOL");
 
     Message cash = manager.read("statement fund/a --format camt054 --day " + today).getFirst();
     assertThat(cash.each("Ntry"))
@@ -289,7 +311,8 @@ class IsoDayTest {
         .containsExactly("50", "65", "10");
 
     List<Message> custodians =
-        Message.allIn(live.succeed("statement @alder --ledger harbor --format semt017 --day " + today));
+        Message.allIn(
+            live.succeed("statement @alder --ledger harbor --format semt017 --day " + today));
     assertThat(custodians.getFirst().each("PstngQty").stream().skip(1))
         .as("after the funding")
         .map(one -> one.at("Unit"))

@@ -200,11 +200,13 @@ class IsoLinkTest {
 
     assertThat(answers)
         .map(Message::status)
-        .containsExactly("Prtry QRJT", "AckdAccptd", "Cmpltd", "AckdAccptd", "Canc CANI", "AckdAccptd");
+        .containsExactly(
+            "Prtry QRJT", "AckdAccptd", "Cmpltd", "AckdAccptd", "Canc CANI", "AckdAccptd");
     assertThat(answers.getLast().at("SttlmSts//Cd/Cd")).isEqualTo("PREA");
     assertThat(send(file))
         .map(Message::status)
-        .containsExactly("AckdAccptd", "AckdAccptd", "Cmpltd", "Canc CANI", "Canc CANI", "AckdAccptd");
+        .containsExactly(
+            "AckdAccptd", "AckdAccptd", "Cmpltd", "Canc CANI", "Canc CANI", "AckdAccptd");
     assertThat(live.fail("send --ledger alder", write(file.replace("141", "142"))))
         .contains("nothing in this file");
   }
@@ -297,7 +299,8 @@ class IsoLinkTest {
     assertThat(parts)
         .map(one -> one.at("PoolId") + " " + one.at("DlvrgSttlmPties//Nm"))
         .containsOnly("block alder");
-    assertThat(Message.allIn(live.succeed("advice --ledger birch --after 0"))).containsSequence(parts);
+    assertThat(Message.allIn(live.succeed("advice --ledger birch --after 0")))
+        .containsSequence(parts);
     assertThat(Message.allIn(live.succeed("advice --ledger alder --confirmation block")))
         .map(one ->
             String.join(

@@ -51,7 +51,10 @@ final class IsoSchemas {
     if (folder != null && Files.exists(Path.of(folder, version + ".xsd"))) {
       return factory.newSchema(Path.of(folder, version + ".xsd").toFile());
     }
-    String name = "com.prowidesoftware.swift.model.mx.Mx" + Character.toUpperCase(version.charAt(0)) + version.substring(1).replace(".", "");
+    String name =
+        "com.prowidesoftware.swift.model.mx.Mx"
+            + Character.toUpperCase(version.charAt(0))
+            + version.substring(1).replace(".", "");
     List<StringWriter> parts = new ArrayList<>();
     JAXBContext.newInstance(Class.forName(name))
         .generateSchema(

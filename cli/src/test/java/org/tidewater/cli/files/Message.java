@@ -12,35 +12,35 @@ import javax.xml.xpath.XPathFactory;
 import org.tidewater.files.iso.Writer;
 import org.xml.sax.InputSource;
 
-  /** One message that the ledger wrote. */
-  record Message(String xml) {
-    /** The text at the first element whose path ends so. */
-    String at(String path) {
-      return evaluate("//" + path);
-    }
+/** One message that the ledger wrote. */
+record Message(String xml) {
+  /** The text at the first element whose path ends so. */
+  String at(String path) {
+    return evaluate("//" + path);
+  }
 
-    /** The processing status, and its first reason's code. */
-    String status() {
-      return (evaluate("name(//PrcgSts/*)")
-              + " "
-              + at("PrcgSts//*[name()='Cd' or name()='Id'][not(*)]"))
-          .strip();
-    }
+  /** The processing status, and its first reason's code. */
+  String status() {
+    return (evaluate("name(//PrcgSts/*)")
+            + " "
+            + at("PrcgSts//*[name()='Cd' or name()='Id'][not(*)]"))
+        .strip();
+  }
 
-    private String evaluate(String expression) {
-      try {
-        return XPathFactory.newDefaultInstance()
-            .newXPath()
-            .evaluate(
-                expression,
-                DocumentBuilderFactory.newDefaultInstance()
-                    .newDocumentBuilder()
-                    .parse(new InputSource(new StringReader(xml))));
-      } catch (Exception e) {
-        throw new AssertionError(xml, e);
-      }
+  private String evaluate(String expression) {
+    try {
+      return XPathFactory.newDefaultInstance()
+          .newXPath()
+          .evaluate(
+              expression,
+              DocumentBuilderFactory.newDefaultInstance()
+                  .newDocumentBuilder()
+                  .parse(new InputSource(new StringReader(xml))));
+    } catch (Exception e) {
+      throw new AssertionError(xml, e);
     }
-  
+  }
+
   /** The texts at these paths, separated by spaces. */
   String atEach(String... paths) {
     return Stream.of(paths).map(this::at).collect(joining(" ")).strip();
@@ -69,5 +69,4 @@ import org.xml.sax.InputSource;
     }
     return messages;
   }
-
 }

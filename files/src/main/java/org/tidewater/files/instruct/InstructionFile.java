@@ -130,7 +130,14 @@ public final class InstructionFile {
     }
     if (isXml(bytes)) {
       conventions.refuseForXml(problems);
-      Sese023.read(bytes, others, conventions.ignoredElements(), problems, this::check, this::pass, this::claim);
+      Sese023.read(
+          bytes,
+          others,
+          conventions.ignoredElements(),
+          problems,
+          this::check,
+          this::pass,
+          this::claim);
     } else {
       conventions.refuseForCsv(problems);
       new CsvInstructions(conventions, declared, rules)

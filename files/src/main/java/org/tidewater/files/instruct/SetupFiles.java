@@ -49,8 +49,8 @@ public final class SetupFiles {
   }
 
   /**
-   * A position with no reference gets one that follows from the prefix, its account and its asset, so that no
-   * second run or other file can book it again.
+   * A position with no reference gets one that follows from the prefix, its account and its asset,
+   * so that no second run or other file can book it again.
    */
   public List<SupplyRequest> positions(Path file, String prefix) throws IOException {
     Map<String, Long> seen = new HashMap<>();
@@ -105,7 +105,10 @@ public final class SetupFiles {
     String reference =
         row.parse(
             REFERENCE,
-            text -> checked(checked(CsvInstructions.intact(text), Encoding::refuseGarbled), rules::checkReference));
+            text ->
+                checked(
+                    checked(CsvInstructions.intact(text), Encoding::refuseGarbled),
+                    rules::checkReference));
     refuseRepeat(seen, reference, row, REFERENCE);
     return reference;
   }

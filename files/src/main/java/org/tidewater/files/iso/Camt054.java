@@ -24,7 +24,8 @@ public final class Camt054 {
   }
 
   public static void write(Writer out, StatementPage page, Instant now, Market market) {
-    out.document(VERSION, "BkToCstmrDbtCdtNtfctn", () -> new Camt054(out, page, market).report(now));
+    out.document(
+        VERSION, "BkToCstmrDbtCdtNtfctn", () -> new Camt054(out, page, market).report(now));
   }
 
   private void report(Instant now) {

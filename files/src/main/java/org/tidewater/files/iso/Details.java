@@ -76,8 +76,12 @@ record Details(
   /** {@code within} is empty, or a path that ends in a slash. */
   void writeParties(Writer out, String within) {
     boolean delivers = instruction.side() == Side.DELIVER;
-    out.party(within + "DlvrgSttlmPties/Pty1", delivers ? instruction.party() : instruction.counterparty());
-    out.party(within + "RcvgSttlmPties/Pty1", delivers ? instruction.counterparty() : instruction.party());
+    out.party(
+        within + "DlvrgSttlmPties/Pty1",
+        delivers ? instruction.party() : instruction.counterparty());
+    out.party(
+        within + "RcvgSttlmPties/Pty1",
+        delivers ? instruction.counterparty() : instruction.party());
   }
 
   String payment() {

@@ -139,7 +139,8 @@ public final class Sese024 {
         });
   }
 
-  private static void processing(Writer out, String path, InstructionState state, @Nullable String note) {
+  private static void processing(
+      Writer out, String path, InstructionState state, @Nullable String note) {
     if (awaitsItsPool(state)) {
       out.status(path + "/PdgPrcg", OTHER, requireNonNull(state.waiting()).text());
     } else if (state.status() == InstructionStatus.CANCELLED) {

@@ -41,7 +41,8 @@ public record StatementPage(
   /** The same for each page, and whenever the same period is asked for. */
   String id() {
     return Aliases.of(
-        String.join("\n", heading.ledger(), account(), heading.asset(), heading.from(), heading.to()));
+        String.join(
+            "\n", heading.ledger(), account(), heading.asset(), heading.from(), heading.to()));
   }
 
   /** ISO's periods include their ends. */
@@ -73,7 +74,8 @@ public record StatementPage(
         cause ->
             Sese025.sharesOf(cause, market).stream()
                 .map(Sese025.Confirmed::details)
-                .collect(groupingBy(one -> requireNonNullElse(account.apply(one.instruction()), "")));
+                .collect(
+                    groupingBy(one -> requireNonNullElse(account.apply(one.instruction()), "")));
     return booking ->
         booking.cause() == null
             ? List.of()

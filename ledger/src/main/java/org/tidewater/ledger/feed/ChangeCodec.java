@@ -80,7 +80,8 @@ final class ChangeCodec {
             in.readNullable(_ -> new AsLost(in.readBoolean(), in.readByte(), false)));
     Match.NearMiss nearest =
         in.readNullable(_ ->
-            new Match.NearMiss(readAllegement(in), in.readList(_ -> Field.valueOf(in.readString()))));
+            new Match.NearMiss(
+                readAllegement(in), in.readList(_ -> Field.valueOf(in.readString()))));
     return nearest == null ? view : view.withNearest(nearest);
   }
 
@@ -146,6 +147,10 @@ final class ChangeCodec {
 
   private static Allegement readAllegement(ByteReader in) {
     return new Allegement(
-        in.readVarint(), PartyName.read(in), MatchTerms.read(in), in.readVarint(), in.readBoolean());
+        in.readVarint(),
+        PartyName.read(in),
+        MatchTerms.read(in),
+        in.readVarint(),
+        in.readBoolean());
   }
 }

@@ -117,7 +117,8 @@ final class Feed {
         out ->
             out.writeList(kept, (record, _) -> out.writeBytes(record))
                 .writeList(
-                    told.entrySet(), (mark, _) -> mark.getKey().write(out.writeInt(mark.getValue()))));
+                    told.entrySet(),
+                    (mark, _) -> mark.getKey().write(out.writeInt(mark.getValue()))));
   }
 
   static Feed read(ByteReader in) {

@@ -144,7 +144,8 @@ public final class Feeds {
     }
     stirred.values().forEach(this::tellOfAllegement);
     touched.forEach(one -> tellOfStatus(one.client(), one.reference()));
-    long mostBytes = Math.min(MOST_BYTES, context.limits().memoryBytes() / PARTS_OF_MEMORY) / feedsOn;
+    long mostBytes =
+        Math.min(MOST_BYTES, context.limits().memoryBytes() / PARTS_OF_MEMORY) / feedsOn;
     heapBytes = 0;
     feeds.forEach((client, feed) -> {
       if (feed.isOn) {

@@ -94,12 +94,18 @@ public final class Allegements {
 
   public @Nullable Allegement find(int pair, long id) {
     Listing one = listings.allegement(pair, id);
-    return one == null ? null : nearMisses.allegementOf(one, resemblesOwn(one, TermsIndex.NEIGHBOURS));
+    return one == null
+        ? null
+        : nearMisses.allegementOf(one, resemblesOwn(one, TermsIndex.NEIGHBOURS));
   }
 
   public Allegement viewOf(Stir gone) {
     return new Allegement(
-        gone.id(), counterparties.get(gone.pair()).name(), gone.terms(), gone.listedMillis(), false);
+        gone.id(),
+        counterparties.get(gone.pair()).name(),
+        gone.terms(),
+        gone.listedMillis(),
+        false);
   }
 
   /** The oldest unmatched instructions here of which it may be, or have been, the near miss. */

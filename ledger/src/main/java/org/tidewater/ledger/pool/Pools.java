@@ -79,7 +79,10 @@ public final class Pools {
   public Result serve(Command.Request request, Sender sender) {
     Result own = null;
     if (request instanceof Command.Instruct sent) {
-      own = Pooling.poolOf(sent.order()) != null || ifIdOfAPool(sent) != null ? take(sent, sender) : null;
+      own =
+          Pooling.poolOf(sent.order()) != null || ifIdOfAPool(sent) != null
+              ? take(sent, sender)
+              : null;
     } else if (table.wasEverUsed() && request instanceof Control control) {
       own = control(control, sender);
     }

@@ -358,7 +358,9 @@ public final class Parties {
     public @Nullable Instruction lookUp(ClientId client, Reference reference, Abridgement how) {
       Instruction found =
           table.find(client, reference) == null ? null : reception.lookUp(client, reference, how);
-      return found == null ? null : reception.withNearMiss(client, found, credentials.subtreeOf(client));
+      return found == null
+          ? null
+          : reception.withNearMiss(client, found, credentials.subtreeOf(client));
     }
 
     @Override

@@ -24,7 +24,9 @@ class FeedTest {
       ByteWriter out = new ByteWriter();
       Reference reference = new Reference("r" + number);
       ChangeCodec.write(
-          7, new Instruction(reference, issue, null, Status.SETTLED, false, 0, number, 7, null, null), out);
+          7,
+          new Instruction(reference, issue, null, Status.SETTLED, false, 0, number, 7, null, null),
+          out);
       feed.add(out.toArray());
       feed.trimTo(10_000);
     }

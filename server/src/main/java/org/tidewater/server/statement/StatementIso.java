@@ -14,7 +14,9 @@ import org.tidewater.files.iso.Semt017;
 import org.tidewater.files.iso.StatementPage;
 import org.tidewater.files.iso.Writer;
 
-/** A statement's securities as a semt.017, or its cash as a camt.054, in as many pages as it takes. */
+/**
+ * A statement's securities as a semt.017, or its cash as a camt.054, in as many pages as it takes.
+ */
 public final class StatementIso implements StatementWriter {
   private static final int MOVEMENTS_A_PAGE = 5_000;
   private static final int CURRENCY_LENGTH = 3;

@@ -239,7 +239,8 @@ class StatementApiTest {
 
     assertThat(Period.ofDay("2026-03-02", weekdaysInTokyo))
         .isEqualTo(
-            new Period(Instant.parse("2026-02-27T15:00:00Z"), Instant.parse("2026-03-02T15:00:00Z")));
+            new Period(
+                Instant.parse("2026-02-27T15:00:00Z"), Instant.parse("2026-03-02T15:00:00Z")));
     assertThatThrownBy(() -> Period.ofDay("2026-03-01", weekdaysInTokyo))
         .hasMessageContaining("belong to 2026-03-02");
   }

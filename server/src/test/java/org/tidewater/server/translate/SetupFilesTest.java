@@ -26,8 +26,8 @@ class SetupFilesTest {
     assertThat(second.getFirst().reference())
         .isEqualTo(first.getLast().reference())
         .isNotEqualTo(first.getFirst().reference());
-    assertThatThrownBy(() ->
-            files.positions(write("account,asset,amount\nf/a,USD,1\nf/a,usd,2\n"), "opening"))
+    assertThatThrownBy(
+            () -> files.positions(write("account,asset,amount\nf/a,USD,1\nf/a,usd,2\n"), "opening"))
         .hasMessageContaining("repeats row 2");
   }
 
@@ -46,7 +46,8 @@ class SetupFilesTest {
           """)
   void aFaultyRowRefusesTheFileByItsColumn(String row, String reason) {
     assertThatThrownBy(() ->
-            files.moves(write("reference,from,to,asset,amount\nm1,f/a,f/b,USD,1.50\n" + row + "\n")))
+            files.moves(
+                write("reference,from,to,asset,amount\nm1,f/a,f/b,USD,1.50\n" + row + "\n")))
         .isInstanceOf(FileException.class)
         .hasMessageContaining(reason);
   }

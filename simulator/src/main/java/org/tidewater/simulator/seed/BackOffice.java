@@ -138,7 +138,9 @@ final class BackOffice {
         wrong,
         partOf(block, 0, 1_000),
         block.secret,
-        _ -> requests.send(manager, new Command.Cancel(client, wrong), Set.of(), _ -> sendParts(block)));
+        _ ->
+            requests.send(
+                manager, new Command.Cancel(client, wrong), Set.of(), _ -> sendParts(block)));
   }
 
   /** In any order, and some of them twice. The first fund's is held, and so is the block. */
@@ -156,7 +158,8 @@ final class BackOffice {
       for (int copies = dice.between(1, 2); copies > 0; copies--) {
         requests.later(
             dice.nextInt(BUSY_MILLIS / 2),
-            () -> instruct(manager, nameOf(manager, block, "part" + own), part, block.secret, then));
+            () ->
+                instruct(manager, nameOf(manager, block, "part" + own), part, block.secret, then));
       }
     }
   }
@@ -210,7 +213,8 @@ final class BackOffice {
   private void hear(Change change) {
     Change before = heard.putIfAbsent(change.number(), change);
     if (before != null && !before.equals(change)) {
-      throw Promise.SAVED_ON_A_MAJORITY.broken("one number was given to " + before + " and to " + change);
+      throw Promise.SAVED_ON_A_MAJORITY.broken(
+          "one number was given to " + before + " and to " + change);
     }
   }
 
@@ -303,7 +307,12 @@ final class BackOffice {
     requests.send(
         ledger,
         new Command.Instruct(
-            ClientHistory.client(ledger), reference, order, secret, dice.nextLong(), new Tag(dice.nextLong())),
+            ClientHistory.client(ledger),
+            reference,
+            order,
+            secret,
+            dice.nextLong(),
+            new Tag(dice.nextLong())),
         Set.of(),
         then);
   }

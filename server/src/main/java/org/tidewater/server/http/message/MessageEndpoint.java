@@ -124,7 +124,8 @@ public final class MessageEndpoint {
   }
 
   /** Once a message may have acted, no error may say that nothing was done. */
-  private void carryOutAll(ServiceFile file, List<InstructionRow> rows, FileRows steps, Writer out) {
+  private void carryOutAll(
+      ServiceFile file, List<InstructionRow> rows, FileRows steps, Writer out) {
     try {
       long done = 0;
       for (int from = 0, to = 0; from < rows.size(); from = to) {

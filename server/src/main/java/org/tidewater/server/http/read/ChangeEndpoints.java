@@ -94,7 +94,9 @@ public final class ChangeEndpoints implements EventSource<Change> {
         reply,
         page.changes().size(),
         new StatusChange.Page(
-            new ConvertedList<>(page.changes(), this::view), page.last(), page.revision().number()));
+            new ConvertedList<>(page.changes(), this::view),
+            page.last(),
+            page.revision().number()));
   }
 
   private void sendInIso(Change.Page page) {

@@ -17,8 +17,8 @@ import org.tidewater.server.http.connection.OpenEndedBody;
 import org.tidewater.server.http.connection.Reply;
 
 /**
- * One client's outcomes or changes as server-sent events. It reads the ledger only as fast as the socket
- * drains.
+ * One client's outcomes or changes as server-sent events. It reads the ledger only as fast as the
+ * socket drains.
  */
 public final class EventStream<T> implements OpenEndedBody {
   /** A write has this many of a backlog, beside as many as have happened since the last. */
@@ -120,7 +120,9 @@ public final class EventStream<T> implements OpenEndedBody {
    * other.
    */
   private void pump() {
-    if (source.mayLead() && client.equals(caller.client()) && caller.ledger().streams().leads(client, this, keepsUp)) {
+    if (source.mayLead()
+        && client.equals(caller.client())
+        && caller.ledger().streams().leads(client, this, keepsUp)) {
       write(0);
       if (keepsUp) {
         return;
@@ -154,7 +156,8 @@ public final class EventStream<T> implements OpenEndedBody {
       open.close(); // The client is told why when it resumes.
       return;
     }
-    List<T> due = events.items().stream().takeWhile(one -> source.numberOf(one) <= cleared).toList();
+    List<T> due =
+        events.items().stream().takeWhile(one -> source.numberOf(one) <= cleared).toList();
     if (!due.isEmpty()) {
       var _ = open.send(new DefaultHttpContent(source.encode(due, open.channel().alloc())));
       last = source.numberOf(due.getLast());

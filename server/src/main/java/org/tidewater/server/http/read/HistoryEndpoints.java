@@ -76,7 +76,8 @@ public final class HistoryEndpoints {
     BookRead read = new BookRead(request);
     Period period = periodOf(request);
     Statement.Format format =
- requireNonNullElse(request.choice("format", Statement.Format.values()), Statement.Format.JSON);
+        requireNonNullElse(
+            request.choice("format", Statement.Format.values()), Statement.Format.JSON);
     read.run(
         ledger ->
             new Look(
@@ -241,7 +242,8 @@ public final class HistoryEndpoints {
 
   private static Period periodOf(Request request) {
     Period day =
-        request.parameter("day", text -> Period.ofDay(text, request.caller().rulebook().calendar()));
+        request.parameter(
+            "day", text -> Period.ofDay(text, request.caller().rulebook().calendar()));
     Period stated =
         new Period(request.parameter("from", Period::start), request.parameter("to", Period::end));
     if (day != null && (stated.from() != null || stated.to() != null)) {

@@ -97,7 +97,11 @@ public final class ReadEndpoints {
     ClientId client = request.client();
     EventStream<?> stream =
         new EventStream<>(
-            request.caller(), client, after, new OutcomeSource(client, request.flag("rows")), reply);
+            request.caller(),
+            client,
+            after,
+            new OutcomeSource(client, request.flag("rows")),
+            reply);
     new EventPage(request, cursorField(request), after, 1, reply).read(_ -> stream.confirm());
     stream.beginEarlyIfSlow();
   }

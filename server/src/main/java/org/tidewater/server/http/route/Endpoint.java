@@ -306,9 +306,9 @@ public enum Endpoint {
       case ALIAS -> List.of("account");
       case FINISHED -> List.of("account", "from", "to", "consistency");
       case PENDING -> List.of("account", "consistency");
- case STATEMENT -> List.of("account", "asset", "from", "to", "format", "day", "consistency");
+      case STATEMENT -> List.of("account", "asset", "from", "to", "format", "day", "consistency");
       case MESSAGES -> List.of("consistency", "by_name", "ignore_elements", Wire.AFTER_REFUSAL);
- case AUDIT, CONDITION -> List.of("consistency");
+      case AUDIT, CONDITION -> List.of("consistency");
       case BACKUP -> List.of("since");
       case STATUS -> List.of("hash");
       case LEADER -> List.of("after_term");

@@ -26,7 +26,9 @@ import org.tidewater.server.http.side.ByteChunks;
 import org.tidewater.server.http.side.Screening;
 import org.tidewater.server.translate.FileRules;
 
-/** The steps that a file's instructions take, by whichever endpoint they come. All run off the loop. */
+/**
+ * The steps that a file's instructions take, by whichever endpoint they come. All run off the loop.
+ */
 public record FileRows(Screening screening, OptionalLong firstCopyMillis) {
   private static final Problem REFUSED_BEFORE =
       new Problem(
@@ -44,7 +46,10 @@ public record FileRows(Screening screening, OptionalLong firstCopyMillis) {
             this::startsAnother,
             () -> screening.job().read(LedgerReader::directory));
     return AliasSearch.resolve(
-        reader.apply(rules), caller.confine("account", null), caller.instruments(), screening.job());
+        reader.apply(rules),
+        caller.confine("account", null),
+        caller.instruments(),
+        screening.job());
   }
 
   /** In their order, such an account comes next. */
@@ -61,7 +66,8 @@ public record FileRows(Screening screening, OptionalLong firstCopyMillis) {
     }
   }
 
-  FileAnswers rehearse(List<InstructionRow> rows, Function<InstructionRow, Command.Request> commands) {
+  FileAnswers rehearse(
+      List<InstructionRow> rows, Function<InstructionRow, Command.Request> commands) {
     return submission(rows, commands).rehearse();
   }
 
@@ -83,7 +89,12 @@ public record FileRows(Screening screening, OptionalLong firstCopyMillis) {
   private FileSubmission submission(
       List<InstructionRow> rows, Function<InstructionRow, Command.Request> commands) {
     return new FileSubmission(
-        screening.caller(), screening.job(), rows, commands, firstCopyMillis, this::refuseALateCopy);
+        screening.caller(),
+        screening.job(),
+        rows,
+        commands,
+        firstCopyMillis,
+        this::refuseALateCopy);
   }
 
   /** The step that answers a malformed file with a sese.024 for each of its instructions. */

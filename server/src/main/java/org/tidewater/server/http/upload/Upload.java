@@ -236,7 +236,8 @@ public final class Upload implements Body {
             ? new FileClaims(rows, commands, caller.instruments())
             : null;
     List<InstructionRow> sent = claims == null ? rows : claims.rows();
-    Function<InstructionRow, Command.Request> requests = claims == null ? commands::apply : claims::of;
+    Function<InstructionRow, Command.Request> requests =
+        claims == null ? commands::apply : claims::of;
     FileAnswers answers = dryRun ? steps.rehearse(sent, requests) : steps.carryOut(sent, requests);
     answers.write(format, out, new PublishedMarket(caller.rulebook()));
     return new DefaultHttpHeaders()
