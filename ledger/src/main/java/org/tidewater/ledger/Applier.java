@@ -131,9 +131,12 @@ final class Applier {
     if (position == 0) {
       parts.context.levels().noteFirstUse();
     }
-    for (int i = count - link.accept(delivery.firstPosition(), count); i < count; i++) {
-      parts.context.setMessagePosition(++position);
+    int fresh = link.accept(delivery.firstPosition(), count);
+    if (fresh > 0) {
       parts.rebuild.noteHeard(link);
+    }
+    for (int i = count - fresh; i < count; i++) {
+      parts.context.setMessagePosition(++position);
       MessageView relayed = inputs.relayed(first + i);
       if (relayed != null) {
         parts.trees.receive(link, relayed);

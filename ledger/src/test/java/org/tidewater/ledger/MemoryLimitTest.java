@@ -25,11 +25,17 @@ import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.link.Link;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Terms;
 
 /** Whatever fills a ledger, it refuses more before it is over its memory limit, and recovers. */
 class MemoryLimitTest {
@@ -132,6 +138,27 @@ class MemoryLimitTest {
 
     assertThat(used("C")).isBetween(LIMIT_BYTES / 10L, LIMIT_BYTES / 2L);
     assertThat(buyer.status()).isEqualTo(Status.SETTLED);
+  }
+
+  @Test
+  void oneLongDeliveryTakesNoMoreLocksThanThereIsRoomFor() {
+    net.fund("alpha", SHARE, 10_000);
+    net.apply("cust1", new Command.RaiseLimit(Limit.MEMORY_MIB, 1));
+    Terms terms =
+        new Terms(Kind.TRANSFER, Scope.NETWORK, new Leg(SHARE, new Amount(1)), net.in(60_000));
+    Cutoff cutoff = new Cutoff(net.nowMillis + 5_000);
+    List<Message> locks =
+        IntStream.range(0, 5_000)
+            .<Message>mapToObj(
+                _ -> new Message.Lock(new Attempt(net.drawSecret().hash(), cutoff), terms))
+            .toList();
+    Link link = net.ledgers.get("cust1").links().get(new LedgerName("alpha"));
+    long roomBytes = LIMIT_BYTES - used("cust1");
+
+    net.apply("cust1", new Command.Deliver(link.neighbour(), link.received() + 1, locks, 0));
+
+    // Each is a record, and a message to the parent.
+    assertThat(net.health("cust1").locks()).isEqualTo(Math.ceilDiv(roomBytes, 160 + 256));
   }
 
   @Test

@@ -68,6 +68,14 @@ public final class RecordLookahead {
   /** They end, and their accounts change. */
   private final Named posted;
 
+  /** Those whose outboxes are yet to be loaded. */
+  private final int[] childSlots;
+
+  private int childCount;
+
+  /** A bit for each child that this entry has named. One that shares a bit only misses its load. */
+  private long seenChildren;
+
   RecordLookahead(Records records, Children children, HoldingLookahead holdings, int mostKeys) {
     this.records = records;
     this.children = children;
@@ -75,6 +83,7 @@ public final class RecordLookahead {
     this.added = new Named(mostKeys);
     this.read = new Named(mostKeys);
     this.posted = new Named(mostKeys);
+    this.childSlots = new int[mostKeys];
   }
 
   public void note(Link sender, MessageView message) {
@@ -114,25 +123,39 @@ public final class RecordLookahead {
   /** Notes what each record's holder will need, and forgets the records. */
   public long findHolders(@Nullable Owners owners) {
     Rows<Void> rows = records.rows();
-    for (int i = 0; owners != null && i < read.size; i++) {
-      if (OpenRecord.isOwn(rows, read.slot(i))) {
-        owners.told(OpenRecord.holderSlot(rows, read.slot(i)));
+    for (int i = 0; i < read.size; i++) {
+      int holder = OpenRecord.holderSlot(rows, read.slot(i));
+      if (!OpenRecord.isOwn(rows, read.slot(i))) {
+        noteChild(holder);
+      } else if (owners != null) {
+        owners.told(holder);
       }
     }
-    long sum = 0;
     for (int i = 0; i < posted.size; i++) {
       int slot = posted.slot(i);
+      int holder = OpenRecord.holderSlot(rows, slot);
       if (!OpenRecord.isOwn(rows, slot)) {
-        Child child = children.at(OpenRecord.holderSlot(rows, slot));
-        holdings.note(child.account, OpenRecord.asset(rows, slot), false);
-        sum += child.link.touch();
+        noteChild(holder);
+        holdings.note(children.at(holder).account, OpenRecord.asset(rows, slot), false);
       } else if (owners != null) {
-        owners.posted(OpenRecord.holderSlot(rows, slot), OpenRecord.direction(rows, slot));
+        owners.posted(holder, OpenRecord.direction(rows, slot));
       }
     }
+    // A chain of five loads leads to an outbox, and only a loop this short has many on their way.
+    long sum = 0;
+    for (int i = 0; i < childCount; i++) {
+      sum += children.at(childSlots[i]).link.touch();
+    }
+    childCount = 0;
     added.size = 0;
     read.size = 0;
     posted.size = 0;
     return sum;
+  }
+
+  private void noteChild(int slot) {
+    childSlots[childCount] = slot;
+    childCount += (int) (~seenChildren >>> slot) & 1;
+    seenChildren |= 1L << slot;
   }
 }

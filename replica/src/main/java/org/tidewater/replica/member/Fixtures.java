@@ -23,7 +23,10 @@ public final class Fixtures {
   /** A ledger that applies fewer entries than this is not worth listing. */
   private static final int FIRST_LISTING = 64;
 
-  private static final int ENTRIES_A_LISTING = 2_048;
+  /** By then its tables have grown. A listing costs as much as hundreds of loads, so few follow. */
+  private static final int SECOND_LISTING = 1_024;
+
+  private static final int ENTRIES_A_LISTING = 8_192;
 
   /** A longer collection holds data, and not parts. */
   private static final int MOST_MEMBERS = 4;
@@ -59,8 +62,8 @@ public final class Fixtures {
 
   /** Call it just before each entry. */
   public void load(Object ledger) {
-    if (++entries >= FIRST_LISTING
-        && (Long.bitCount(entries) == 1 || entries % ENTRIES_A_LISTING == 0)) {
+    entries++;
+    if (entries == FIRST_LISTING || entries % ENTRIES_A_LISTING == SECOND_LISTING) {
       listed = new SoftReference<>(of(ledger).toArray());
     }
     Object[] objects = listed.get();
