@@ -157,8 +157,9 @@ class MemoryLimitTest {
 
     net.apply("cust1", new Command.Deliver(link.neighbour(), link.received() + 1, locks, 0));
 
-    // Each is a record, and a message to the parent.
-    assertThat(net.health("cust1").locks()).isEqualTo(Math.ceilDiv(roomBytes, 160 + 256));
+    // Each is a record, and a message to the parent. A few other messages take room too.
+    int most = (int) Math.ceilDiv(roomBytes, 160 + 256);
+    assertThat(net.health("cust1").locks()).isBetween(most - 5, most);
   }
 
   @Test
