@@ -28,6 +28,7 @@
 #define CLOSE_ALL         18  /* a successor closes the runs that are not yet named too */
 #define RUN_ENDS_AT_TURN  19  /* a run is sent neither the next turn nor anything after it */
 #define CLIENTS_AWAIT_TAG 20  /* an uncovered ledger's clients hear only what precedes a granted tag */
+#define TAG_NOT_BOOKMARK  21 /* a bookmark at the referee will not do instead, since it shuts no rival out */
 
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -114,6 +115,7 @@ bool runNamed[RUNS];      /* its leader has told it that the referee granted its
 byte termOf[15];          /* by entry */
 short mayStartFrom[3];    /* a bit for each tag from which a successor's first swap is proof */
 
+int marked;               /* the log that the referee's bookmark reaches */
 int released;             /* the longest history whose results have left the ledger */
 
 hidden byte g, r, e;
@@ -141,7 +143,8 @@ inline commit(who) {
 inline release() {
   clear = prefix(log[g], (covered(g) && with(GATE) && kept[g] < committed[g] -> kept[g] : committed[g]));
   do
-  :: CLIENTS && with(CLIENTS_AWAIT_TAG) && !covered(g) && clear && entry(clear, length(clear) - 1) != granted[g] ->
+  :: !with(TAG_NOT_BOOKMARK) && !covered(g) && !extends(marked, clear) -> clear = prefix(clear, length(clear) - 1)
+  :: CLIENTS && with(CLIENTS_AWAIT_TAG) && with(TAG_NOT_BOOKMARK) && !covered(g) && clear && entry(clear, length(clear) - 1) != granted[g] ->
        clear = prefix(clear, length(clear) - 1)
   :: else -> break
   od;
@@ -236,7 +239,7 @@ inline start(disk) {
   }
   /* An Uncover that came from the keeper is believed like any other tag in the log. */
   for (e : RUNS .. 10) { mayStartFrom[me] = mayStartFrom[me] | ((!disk || CLIENTS) && holds(log[me], e)) << e }
-  mayStartFrom[me] = (with(SWAP_FROM_OWN_LOG) -> mayStartFrom[me] : 2047);
+  mayStartFrom[me] = (with(SWAP_FROM_OWN_LOG) -> mayStartFrom[me] : 2047) * extends(log[me], marked);
   granted[me] = (with(OWN_TURN) -> NONE : 0);
   committed[me] = (with(OWN_TURN) -> length(log[me]) : 0);
   phase[me] = RUNNING;
@@ -290,6 +293,8 @@ active [1 + SUCCESSORS] proctype Group() {
   :: d_step { running && isCover(proposed[me]) && takes(proposed[me], myTerm) ->
        printf("> ships its log to the run that it has proposed\n");
        ship(proposed[me], myTerm, log[me]); judge() }
+  :: d_step { !with(TAG_NOT_BOOKMARK) && inForce(me) && !covered(me) && extends(prefix(log[me], committed[me]), marked) ->
+       printf("> places a bookmark\n"); marked = prefix(log[me], committed[me]); judge() }
   :: d_step { running && answered[me] ->
        printf("> hears of the grant\n"); granted[me] = turn[me]; answered[me] = false; judge() }
   :: d_step { mayElect(0) -> elect(0); judge() }

@@ -1,5 +1,6 @@
 package org.tidewater.replica;
 
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.tidewater.ledger.LedgerReader;
@@ -56,11 +57,15 @@ final class LeadersEntries {
 
   /** Returns its index, or after a Stop one that is never reached. */
   long log(Command command) {
+    return logTogether(List.of(command));
+  }
+
+  long logTogether(List<? extends Command> commands) {
     if (isStopping()) {
       return Long.MAX_VALUE;
     }
     body.begin(ledger.config().rules(), ledger.nowMillis());
-    body.add(command);
+    commands.forEach(body::add);
     raft.propose(body.finish());
     return raft.last().index();
   }

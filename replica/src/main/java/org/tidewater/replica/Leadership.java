@@ -130,7 +130,7 @@ final class Leadership {
     this.handover = new Handover(raft);
     this.work = new LeadersWork(member, loop, peers, entries, links, cover, descent, wake);
     this.nextBookmarkMillis = work::nextBookmarkMillis;
-    this.referee = new Referee(member, barriers, entries::log);
+    this.referee = new Referee(member, barriers, entries::logTogether);
     this.childBookmarks = new ChildBookmarks(member, entries::log, loop.nowMillis());
     this.hearing = new Hearing(member, links, uplink, entries::log, loop.ports(), wake);
     this.wallMillis = loop.ports().clock()::wallMillis;
@@ -365,7 +365,7 @@ final class Leadership {
     if (ledger.recovery().protection().haltedBy() == Protecting.Cause.GIVEN_UP && isIdle()) {
       guard.acceptLoss();
     }
-    long due = Math.min(cover.step(nowMillis), lead(nowMillis));
+    long due = Math.min(cover.step(nextBookmarkMillis, nowMillis), lead(nowMillis));
     boolean current =
         guard.isOpen() && !ledger.recovery().awaitsParent() && cover.start().isStarted();
     due = Math.min(due, cover.bookmarks().step(current, nextBookmarkMillis, nowMillis));

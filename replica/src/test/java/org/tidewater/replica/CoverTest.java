@@ -231,7 +231,7 @@ class CoverTest extends KeptNetwork {
     await(SELLER, State.UNCOVERED);
     rig.run(500);
 
-    assertThat(swapsInTenSeconds(0)).isEqualTo(swapsInTenSeconds(100)).isEqualTo(50);
+    assertThat(swapsInTenSeconds(0)).isEqualTo(swapsInTenSeconds(100)).isEqualTo(200);
   }
 
   private long swapsInTenSeconds(int writes) {

@@ -2,6 +2,7 @@ package org.tidewater.replica.cover;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Protecting;
@@ -94,8 +95,12 @@ public final class Coverage {
     runs.endFeed();
   }
 
-  /** Opens the gate, before the leader proposes its work. Returns when more is due. */
-  public long step(long nowMillis) {
+  /**
+   * Opens the gate, before the leader proposes its work. Returns when more is due.
+   *
+   * @param beatAfter must not depend on the ledger's local work, which the referee would then see
+   */
+  public long step(LongUnaryOperator beatAfter, long nowMillis) {
     if (!start.isKept()) {
       return NEVER;
     }
@@ -110,7 +115,7 @@ public final class Coverage {
       lastLook = lastLook == null ? new LastLook(keeper, protection, member::hasApplied) : lastLook;
       return lastLook.step(nowMillis);
     }
-    long due = turns.step(nowMillis);
+    long due = turns.step(beatAfter, nowMillis);
     Feed feed = runs.feedOfCover();
     if (feed != null && protection.isInForce()) {
       feed.name();

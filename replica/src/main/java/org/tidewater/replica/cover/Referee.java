@@ -1,7 +1,10 @@
 package org.tidewater.replica.cover;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.operate.Protection;
@@ -29,19 +32,23 @@ public final class Referee {
       this.replica = replica;
       this.swap = swap;
     }
+
+    Protecting.Swap entry() {
+      return new Protecting.Swap(end.link().neighbour(), swap.previous(), swap.next());
+    }
   }
 
   private final GroupMember member;
   private final Protection protection;
   private final Barriers barriers;
-  private final Proposer proposer;
+  private final ToLongFunction<List<Protecting.Swap>> proposer;
 
   /** One for each child, so that none can fill the log. */
   private final Map<LedgerName, Question> questions = new LinkedHashMap<>();
 
   private long steppedMillis;
 
-  public Referee(GroupMember member, Barriers barriers, Proposer proposer) {
+  public Referee(GroupMember member, Barriers barriers, ToLongFunction<List<Protecting.Swap>> proposer) {
     this.member = member;
     this.protection = member.ledger().recovery().protection();
     this.barriers = barriers;
@@ -59,12 +66,18 @@ public final class Referee {
   public void step(long nowMillis) {
     steppedMillis = nowMillis;
     if (!questions.isEmpty()) {
-      questions.values().removeIf(this::advance);
+      List<Question> due = new ArrayList<>();
+      questions.values().removeIf(question -> advance(question, due));
+      if (!due.isEmpty()) {
+        // Uncovered children share a beat, and an entry for each would crowd out the ledger's work.
+        long index = proposer.applyAsLong(due.stream().map(Question::entry).toList());
+        due.forEach(question -> question.index = index);
+      }
     }
   }
 
   /** Returns whether it is dealt with. */
-  private boolean advance(Question question) {
+  private boolean advance(Question question, List<Question> due) {
     LinkFrame.Swap swap = question.swap;
     CoverTag held = protection.tagOf(question.end.link().neighbour());
     boolean changes = !swap.previous().equals(swap.next());
@@ -73,8 +86,7 @@ public final class Referee {
     } else if (changes && held.equals(swap.next())) {
       answer(question); // A grant stays true however late it comes.
     } else if (changes && held.equals(swap.previous())) {
-      question.index =
-          proposer.propose(new Protecting.Swap(question.end.link().neighbour(), held, swap.next()));
+      due.add(question);
       return false;
     } else {
       barriers.confirm(question.end, () -> answer(question));

@@ -133,8 +133,10 @@ final class RunChoice {
       obstacle = feed.obstacle();
     } else if (feed != null && feed.isOver()) {
       Feed.Stage end = feed.stage();
-      obstacle = end == Feed.Stage.TAKEN ? Obstacle.TAKEN_OVER : feed.obstacle();
-      boolean isLate = obstacle == Obstacle.KEEPER_SILENT || obstacle == Obstacle.KEEPER_SLOW;
+      Obstacle why = end == Feed.Stage.TAKEN ? Obstacle.TAKEN_OVER : feed.obstacle();
+      // A slow keeper's run is shut once it needs entries that have gone, and it is still slow.
+      obstacle = why == null && obstacle == Obstacle.KEEPER_SLOW ? obstacle : why;
+      boolean isLate = why == Obstacle.KEEPER_SILENT || why == Obstacle.KEEPER_SLOW;
       boolean hurried =
           resumes ? end == Feed.Stage.SHUT || isLate : mustTurn() && turnByMillis > nowMillis;
       feedNotBeforeMillis = hurried ? 0 : nowMillis + RETRY_MILLIS;

@@ -1,6 +1,7 @@
 package org.tidewater.replica.cover;
 
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CoverTag;
@@ -24,10 +25,10 @@ public final class Turns {
   private static final int START_MILLIS = 1_500;
 
   /**
-   * An uncovered ledger takes a new tag so often, and its clients wait for the next. The beat must
-   * not depend on its work, which the referee would then see.
+   * An uncovered ledger's clients wait for its next tag, which it takes on its bookmarks' beat. It
+   * leaves out any beat that follows sooner than this, since each tag costs three entries.
    */
-  private static final int RENEWAL_MILLIS = 200;
+  private static final int RENEWAL_GAP_MILLIS = 30;
 
   private static final int PRESENCE_MILLIS = 1_000;
 
@@ -90,9 +91,11 @@ public final class Turns {
   }
 
   /** Decides what is due, and returns when more will be. */
-  long step(long nowMillis) {
+  long step(LongUnaryOperator beatAfter, long nowMillis) {
     if (!log.isPending()) {
-      decide(nowMillis);
+      boolean beat = nowMillis >= renewalMillis;
+      renewalMillis = beat ? beatAfter.applyAsLong(nowMillis + RENEWAL_GAP_MILLIS) : renewalMillis;
+      decide(beat, nowMillis);
     }
     if (rootTag != null && start.isDone() && !log.isPending()) {
       rootTag.offer(nowMillis);
@@ -116,7 +119,7 @@ public final class Turns {
     }
   }
 
-  private void decide(long nowMillis) {
+  private void decide(boolean beat, long nowMillis) {
     reviewStart(nowMillis);
     Feed feed = runs.feed();
     if (feed != null && feed.stage() == Feed.Stage.OUTDATED) {
@@ -124,8 +127,6 @@ public final class Turns {
       return;
     }
     runs.review(() -> giveWay(nowMillis), nowMillis);
-    boolean beat = nowMillis >= renewalMillis;
-    renewalMillis = lastBeat(nowMillis, RENEWAL_MILLIS) + RENEWAL_MILLIS;
     if (start.isDone()) {
       firstTagMillis = Math.min(firstTagMillis, nowMillis + START_MILLIS);
     }

@@ -19,10 +19,11 @@ public final class Feed {
   /** How long anybody waits for a keeper that says nothing. */
   public static final int PATIENCE_MILLIS = 200;
 
-  /** A new leader may have to connect first, and an idle one keeps nobody waiting. */
+  /** An idle leader keeps nobody waiting. */
   private static final int LONG_PATIENCE_MILLIS = 1_000;
 
-  private static final int FIRST_PATIENCE_MILLIS = 400;
+  /** A new leader's first question waits for no disk, and its clients have waited already. */
+  private static final int FIRST_PATIENCE_MILLIS = 150;
 
   /** Nobody waits for a run that covers nothing yet, and each new one costs the keeper syncs. */
   private static final int OPENING_PATIENCE_MILLIS = 10_000;
