@@ -48,7 +48,8 @@ public final class Referee {
 
   private long steppedMillis;
 
-  public Referee(GroupMember member, Barriers barriers, ToLongFunction<List<Protecting.Swap>> proposer) {
+  public Referee(
+      GroupMember member, Barriers barriers, ToLongFunction<List<Protecting.Swap>> proposer) {
     this.member = member;
     this.protection = member.ledger().recovery().protection();
     this.barriers = barriers;
