@@ -16,6 +16,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Windows, not rates](pacing-by-window.md) | Why did a short stall cost a minute, and how is a crowd started? |
 | [Cold starts](cold-starts.md) | What does a process need before it can carry half of its capacity? |
 | [One line](one-line.md) | How do two ledgers refuse the same trades by name, with no word between them? |
+| [The wait while uncovered](uncovered-wait.md) | Can a bookmark take the place of an uncovered ledger's tags? |
 | [A pact of two](pact.md) | How can a replica restart beside a dead peer, if its disk may be old? |
 | [Slow parts](slow-parts.md) | What if a keeper or a leader is slow, and never silent? |
 | [Slow syncs](slow-syncs.md) | How does a ledger tell slow disks from a queue? |
@@ -107,7 +108,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [A flat book](flat-book.md) | How are balances and postings laid out, and how is a large book read without a pause? |
 | [Files](files.md) | Who reads a file, what becomes of its good rows, and how is a long account named? |
 | [Stated terms](stated-terms.md) | Which terms of a file or a form were dropped with no word, and what becomes of them now? |
-| [The ISO 20022 link](iso-link.md) | How is a hold by message made safe to send again, and what is left to build? |
+| [The ISO 20022 link](iso-link.md) | How do messages become one block, how is each change pushed, and how is a hold safe to send again? |
 | [A truthful console](console-truth.md) | How does a page add up, and know that its figures are old? |
 | [Declared totals](declared-totals.md) | How is a damaged file told from a whole one, when their bytes can be the same? |
 | [Misread files](misread-files.md) | Which columns are passed over, how is a shifted cell seen, and when are two references one? |

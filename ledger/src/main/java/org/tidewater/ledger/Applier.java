@@ -29,6 +29,7 @@ final class Applier {
 
   List<Result> applyAll(long timeMillis, List<Command> commands) {
     parts.context.renewErrands();
+    parts.context.memory().measureAnew();
     long visits = parts.book.visits();
     Inputs inputs = new Inputs(timeMillis, commands, parts);
     List<Result> results = new ArrayList<>(commands.size());
@@ -130,9 +131,12 @@ final class Applier {
     if (position == 0) {
       parts.context.levels().noteFirstUse();
     }
-    for (int i = count - link.accept(delivery.firstPosition(), count); i < count; i++) {
-      parts.context.setMessagePosition(++position);
+    int fresh = link.accept(delivery.firstPosition(), count);
+    if (fresh > 0) {
       parts.rebuild.noteHeard(link);
+    }
+    for (int i = count - fresh; i < count; i++) {
+      parts.context.setMessagePosition(++position);
       MessageView relayed = inputs.relayed(first + i);
       if (relayed != null) {
         parts.trees.receive(link, relayed);

@@ -45,8 +45,10 @@ import org.tidewater.server.http.control.UpgradeEndpoints;
 import org.tidewater.server.http.control.Upgrades;
 import org.tidewater.server.http.message.MessageEndpoint;
 import org.tidewater.server.http.read.ActionEndpoint;
+import org.tidewater.server.http.read.ChangeEndpoints;
 import org.tidewater.server.http.read.HistoryEndpoints;
 import org.tidewater.server.http.read.IsoReads;
+import org.tidewater.server.http.read.IsoStatements;
 import org.tidewater.server.http.read.LookUps;
 import org.tidewater.server.http.read.Overviews;
 import org.tidewater.server.http.read.ReadEndpoints;
@@ -218,7 +220,7 @@ public final class HttpApi {
           ISSUE_BATCH,
           REDEEM_BATCH ->
           throw new IllegalStateException("a file or a batch has a reader of its own");
-      case MESSAGES -> new MessageEndpoint(request, reply).serve(body);
+      case MESSAGES -> new MessageEndpoint(request, reply, writes.ofRows(request)).serve(body);
       case ALLEGEMENT_NOTIFICATIONS ->
           DeskEndpoints.allegements(
               request, reply, page -> IsoReads.notifications(request, page, reply));
@@ -226,6 +228,7 @@ public final class HttpApi {
       case CONFIRMATION -> IsoReads.confirmation(request, reply);
       case ADVICES -> IsoReads.advices(request, reply);
       case HOLDINGS -> IsoReads.holdings(request, reply);
+      case PENDING -> IsoStatements.pending(request, reply);
       case ALIAS -> IsoReads.alias(request, reply);
       case INTRODUCTION -> membership.introduce(caller, reply);
       case ADMIT -> membership.admit(caller, body, reply);
@@ -234,6 +237,10 @@ public final class HttpApi {
       case LOOK_UP -> new LookUps(request, reply).run();
       case EVENTS -> ReadEndpoints.events(request, reply);
       case EVENT_STREAM -> ReadEndpoints.eventStream(request, reply);
+      case CHANGES -> new ChangeEndpoints(request, reply).page();
+      case CHANGE_STREAM -> new ChangeEndpoints(request, reply).stream();
+      case START_CHANGES -> DeskEndpoints.watch(request, true, reply);
+      case STOP_CHANGES -> DeskEndpoints.watch(request, false, reply);
       case BALANCES -> ReadEndpoints.balances(request, reply);
       case BALANCE_TREE -> Overviews.balanceTree(request, reply);
       case SENDERS -> Overviews.senders(request, reply);

@@ -55,6 +55,7 @@ public enum Endpoint {
   CONFIRMATION("GET", "instructions/{reference}/confirmation"),
   ADVICES("GET", "advices"),
   HOLDINGS("GET", "holdings"),
+  PENDING("GET", "pending"),
   ALIAS("GET", "alias"),
   MOVE("POST", "moves"),
   MOVE_BATCH("POST", "moves/batch"),
@@ -64,6 +65,10 @@ public enum Endpoint {
   REDEEM_BATCH("POST", "redemptions/batch"),
   EVENTS("GET", "events"),
   EVENT_STREAM("GET", "events/stream"),
+  CHANGES("GET", "changes"),
+  CHANGE_STREAM("GET", "changes/stream"),
+  START_CHANGES("POST", "changes/start"),
+  STOP_CHANGES("POST", "changes/stop"),
   BALANCES("GET", "balances"),
   BALANCE_TREE("GET", "balances/tree"),
   STATEMENT("GET", "statement"),
@@ -201,7 +206,7 @@ public enum Endpoint {
   /** Whether it is a POST whose path and query say everything. */
   public boolean takesNoFields() {
     return switch (this) {
-      case UNSTAGE -> true;
+      case UNSTAGE, START_CHANGES, STOP_CHANGES -> true;
       case REQUIRE_TOTALS, WAIVE_TOTALS -> true;
       case REBUILD -> true;
       case CANCEL, HOLD, RELEASE, DRAIN, CLEAR_ALARMS, VOUCH, VOUCH_FOR_CLOCKS, ACCEPT_LOSS -> true;
@@ -223,11 +228,13 @@ public enum Endpoint {
         || this == CONDITION
         || this == ADVICES
         || this == HOLDINGS
+        || this == PENDING
         || this == BALANCES
         || this == BALANCE_TREE
         || this == SENDERS
         || this == NEIGHBOURS
         || this == EVENTS
+        || this == CHANGES
         || this == METRICS;
   }
 
@@ -273,6 +280,9 @@ public enum Endpoint {
       case ACTIONS -> List.of("from", "to", "actor", "client", "subject", "format");
       case EVENTS -> List.of("after", "limit", "client");
       case EVENT_STREAM -> List.of("after", "client", "rows");
+      case CHANGES -> List.of("after", "limit", "client", "iso");
+      case CHANGE_STREAM -> List.of("after", "client", "iso");
+      case STOP_CHANGES -> List.of("changes_revision");
       case BALANCE_TREE -> List.of("account", "asset", "open", "cursor", "limit", "consistency");
       case BALANCES ->
           List.of("account", "asset", "tree", "levels", "cursor", "limit", "all", "consistency");
@@ -295,8 +305,10 @@ public enum Endpoint {
       case HOLDINGS -> List.of("account");
       case ALIAS -> List.of("account");
       case FINISHED -> List.of("account", "from", "to", "consistency");
-      case STATEMENT -> List.of("account", "asset", "from", "to", "format", "consistency");
-      case AUDIT, CONDITION, MESSAGES -> List.of("consistency");
+      case PENDING -> List.of("account", "consistency");
+      case STATEMENT -> List.of("account", "asset", "from", "to", "format", "day", "consistency");
+      case MESSAGES -> List.of("consistency", "by_name", "ignore_elements", Wire.AFTER_REFUSAL);
+      case AUDIT, CONDITION -> List.of("consistency");
       case BACKUP -> List.of("since");
       case STATUS -> List.of("hash");
       case LEADER -> List.of("after_term");
