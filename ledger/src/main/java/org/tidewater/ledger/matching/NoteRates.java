@@ -60,10 +60,12 @@ final class NoteRates {
         sample == null
             ? context.ladder().hopMillis()
             : notesATrip * (nowMillis - sample.sinceMillis()) / Math.max(1, sample.notes());
-    tripMillis = Math.max(tripMillis, counterparties.backlogMillis());
+    // Wide notes do not shorten a queue of links, and would only fill it sooner.
+    long lagMillis = counterparties.backlogMillis() * notesATrip / Counterparty.BODIES_A_ROUND_TRIP;
+    tripMillis = Math.max(tripMillis, lagMillis);
     // Its answer waits behind the counterparty's queue, which drains meanwhile.
     return Math.max(notes, to.theirQueue())
-        * Math.min(tripMillis, context.ladder().longestAttemptMillis())
+        * Math.min(tripMillis, context.ladder().longestAttemptMillis() * notesATrip / Counterparty.BODIES_A_ROUND_TRIP)
         / notesATrip;
   }
 

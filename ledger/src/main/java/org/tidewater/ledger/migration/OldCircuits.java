@@ -71,7 +71,7 @@ final class OldCircuits {
   /** It has yet to hear that wide notes reach the other side. */
   private static void copyChannel(OldContact.Channel channel, ByteWriter out) {
     append(channel.stored(), out);
-    out.writeBoolean(false).writeLong(0).writeInt(0).writeLong(0);
+    out.writeBoolean(false).writeInt(0).writeLong(0).writeInt(0).writeLong(0);
   }
 
   private static void copyCircuits(ByteReader in, ByteWriter out, IntPredicate isLive) {

@@ -32,6 +32,9 @@ final class Channel {
   /** An acknowledgement waits from so long to twice as long, for a note that is going anyway. */
   private static final int ANSWER_MILLIS = 700;
 
+  /** So many are acknowledged at once, since their sender keeps only a few hundred on their way. */
+  private static final int MOST_UNANSWERED = 64;
+
   private static final int SOON_MILLIS = 200;
 
   /** Fewer go in narrow notes, which then take fewer bytes, unless boxes are short. */
@@ -73,6 +76,10 @@ final class Channel {
 
   private int acknowledged;
   private int received;
+
+  /** Bodies that have come since its last note. */
+  private int unanswered;
+
   private int theirBacklog;
   private int failures;
   private Errand errand = Errand.NONE;
@@ -287,6 +294,7 @@ final class Channel {
     for (Parcel body : letter.bodies()) {
       if (number++ == (short) received) {
         received++;
+        unanswered++;
         trunks.received(trunk, body, postmark);
       }
     }
@@ -418,6 +426,7 @@ final class Channel {
     // Otherwise boxes wait for a body or an acknowledgement to go with.
     boolean isPressing =
         granted.size() <= 1
+            || unanswered >= MOST_UNANSWERED
             || (theirBacklog > 0
                 && lacking() >= Math.min(wanted() / 2, Letter.Form.NARROW.room() / Long.BYTES));
     return answerMillis <= post.context.nowMillis() || (!isSaving && isPressing)
@@ -519,6 +528,7 @@ final class Channel {
     }
     epoch = epoch == 0 ? drawEpoch() : epoch;
     answerMillis = Timers.NEVER;
+    unanswered = 0;
     // A call's body is still among the unsent.
     int waiting = backlog() - (to.isDoor() ? bodies.size() : 0);
     int notes = mayBeWide() ? Math.ceilDiv(waiting, Letter.BODIES_A_WIDE_NOTE) : waiting;
@@ -551,7 +561,7 @@ final class Channel {
         }),
         out -> out.writeList(gone, Parcel::store),
         out -> out.writeList(waiting, Parcel::store),
-        Frozen.copyOf(out -> traffic.write(out.writeBoolean(takesWide))));
+        Frozen.copyOf(out -> traffic.write(out.writeBoolean(takesWide).writeInt(unanswered))));
   }
 
   void restore(ByteReader in) {
@@ -574,6 +584,7 @@ final class Channel {
     sent.addAll(in.readList(Parcel::restore));
     unsent.addAll(in.readList(Parcel::restore));
     takesWide = in.readBoolean();
+    unanswered = in.readInt();
     traffic.restore(in);
     post.queuedBodies += queued();
   }
