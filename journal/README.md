@@ -105,6 +105,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Lanes and a book](lanes.md) | How could one ledger use several threads and machines? |
 | [Checksums by runs](checksums-by-runs.md) | Why was an outbox's checksum dear, and how far are hubs and roots from their floor? |
 | [Cheaper applying](cheaper-applying.md) | What work can a trade do without, why did that not halve its cost, and how is a long line woken? |
+| [Cheaper hubs](flat-hubs.md) | What does a hub spend on a message, and what did each saving gain? |
 | [A flat book](flat-book.md) | How are balances and postings laid out, and how is a large book read without a pause? |
 | [Files](files.md) | Who reads a file, what becomes of its good rows, and how is a long account named? |
 | [Stated terms](stated-terms.md) | Which terms of a file or a form were dropped with no word, and what becomes of them now? |

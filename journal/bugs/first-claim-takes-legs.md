@@ -37,4 +37,4 @@ The two histories then leave the same bytes at every ledger, and only the desk k
 
 ## Tests
 
-`ClaimTest.norDoesItIfItIsClaimedFirst` and `norOnceItsBankHasBeenRebuiltFromIt`. `norIfItsBankIsLostWithIt` is expected to fail.
+`ClaimTest.norDoesItIfItIsClaimedFirst`, `norIfItsOwnLedgerDecidedTheTrade` and `norOnceItsBankHasBeenRebuiltFromIt`. `norIfItsBankIsLostWithIt` is expected to fail.

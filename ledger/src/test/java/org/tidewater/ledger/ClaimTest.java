@@ -90,6 +90,27 @@ class ClaimTest extends LostSpanFixture {
     assertThat(holdings()).containsExactly(0L, 40L, 600L);
   }
 
+  /** No parent sees the lock, so the code comes back in the seller's seal. */
+  @Test
+  void norIfItsOwnLedgerDecidedTheTrade() {
+    net.fund("fund1", SHARE, 40);
+    net.fund("alpha", EURO, 400);
+    backUp();
+    Ticket ticket = net.sell("fund1", 40, 400, Scope.internal(1)).ticket();
+    Order.Settle order = TestNetwork.answer(ticket, Scope.internal(0), 0);
+    Command.Instruct mistake = request("mistake", held(order));
+    Command.Instruct right = request("right", order);
+    net.apply("alpha", mistake);
+    net.apply("alpha", new Command.Cancel(CLIENT, mistake.reference()));
+    net.apply("alpha", right);
+    net.pass(2_000);
+    assertSettled(net.apply("alpha", right));
+    rebuild("alpha");
+
+    assertThat(claim("alpha", mistake)).isEqualTo(refused(Refusal.ALREADY_CLAIMED));
+    assertSettled(claim("alpha", right));
+  }
+
   @Test
   void norOnceItsBankHasBeenRebuiltFromIt() {
     List<Command.Instruct> tries = cancelAndReplace(true, false);
