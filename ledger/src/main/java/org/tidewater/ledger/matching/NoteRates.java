@@ -12,6 +12,8 @@ import org.tidewater.ledger.section.Section;
  * the narrowest part of a route on which no link lags.
  */
 final class NoteRates {
+  private static final long NOTES_A_ROUND_TRIP = Counterparty.BODIES_A_ROUND_TRIP;
+
   /** With fewer on their way, a channel's rate says nothing of what it could carry. */
   private static final int BUSY_NOTES = 64;
 
@@ -39,7 +41,7 @@ final class NoteRates {
     } else if (last == null) {
       long tripMillis = context.ladder().hopMillis();
       samples.put(
-          to.number(), new Sample(nowMillis - tripMillis, to.bodiesARoundTrip(), to.acknowledged()));
+          to.number(), new Sample(nowMillis - tripMillis, NOTES_A_ROUND_TRIP, to.acknowledged()));
     } else {
       long notes = last.notes() + Math.max(0, to.acknowledged() - last.acknowledged());
       long millis = nowMillis - last.sinceMillis();
@@ -54,19 +56,15 @@ final class NoteRates {
    */
   long millisFor(int pair, long notes, long nowMillis) {
     Sample sample = samples.get(pair);
-    Counterparty to = counterparties.get(pair);
-    long notesATrip = to.bodiesARoundTrip();
     long tripMillis =
         sample == null
             ? context.ladder().hopMillis()
-            : notesATrip * (nowMillis - sample.sinceMillis()) / Math.max(1, sample.notes());
-    // Wide notes do not shorten a queue of links, and would only fill it sooner.
-    long lagMillis = counterparties.backlogMillis() * notesATrip / Counterparty.BODIES_A_ROUND_TRIP;
-    tripMillis = Math.max(tripMillis, lagMillis);
+            : NOTES_A_ROUND_TRIP * (nowMillis - sample.sinceMillis()) / Math.max(1, sample.notes());
+    tripMillis = Math.max(tripMillis, counterparties.backlogMillis());
     // Its answer waits behind the counterparty's queue, which drains meanwhile.
-    return Math.max(notes, to.theirQueue())
-        * Math.min(tripMillis, context.ladder().longestAttemptMillis() * notesATrip / Counterparty.BODIES_A_ROUND_TRIP)
-        / notesATrip;
+    return Math.max(notes, counterparties.get(pair).theirQueue())
+        * Math.min(tripMillis, context.ladder().longestAttemptMillis())
+        / NOTES_A_ROUND_TRIP;
   }
 
   Section section() {
