@@ -24,7 +24,7 @@ final class Channel {
   /** The boxes that a quiet institution is given. */
   private static final int FEWEST_BOXES = 4;
 
-  private static final int MOST_STOCK = 2 * Letter.MOST_BACKLOG;
+  private static final int MOST_STOCK = 3 * Letter.MOST_BACKLOG;
 
   /** A repeat leaves so many of the earlier boxes open, since an answer may only be slow. */
   private static final int KEPT_BOXES = 2 * FEWEST_BOXES;
@@ -436,7 +436,7 @@ final class Channel {
 
   /** How many of this ledger's boxes the other side should have. */
   private int wanted() {
-    return FEWEST_BOXES + (post.spare.hasPlenty() ? Math.max(theirBacklog, traffic.extraBoxes()) : 0);
+    return FEWEST_BOXES + (post.spare.hasPlenty() ? theirBacklog + traffic.extraBoxes() : 0);
   }
 
   private int lacking() {

@@ -14,21 +14,19 @@ final class Traffic {
   private static final int SHORTEST_TURN_MILLIS = 100;
   private static final int LONGEST_TURN_MILLIS = 250;
 
-  /** Notes that come closer together than this make a run. */
-  private static final int RUN_GAP_MILLIS = 700;
-
-  private static final int LONGEST_RUN = 12;
+  /** The count of notes heard halves in this time, which is about a slow round trip. */
+  private static final int HALF_LIFE_MILLIS = 300;
 
   /** One trade's notes. */
-  private static final int QUIET_RUN = 2;
+  private static final int QUIET_NOTES = 2;
 
   private final Post post;
 
   /** When the turns so far would have ended, had each waited for the last. */
   private long turnsEndMillis;
 
-  private int run;
-  private long heardMillis;
+  private int heard;
+  private long halvedMillis;
 
   Traffic(Post post) {
     this.post = post;
@@ -49,22 +47,26 @@ final class Traffic {
 
   void hearNote() {
     long nowMillis = post.context.nowMillis();
-    run = Math.min(LONGEST_RUN, 1 + (nowMillis - heardMillis < RUN_GAP_MILLIS ? run : run / 2));
-    heardMillis = nowMillis;
+    long halvings = (nowMillis - halvedMillis) / HALF_LIFE_MILLIS;
+    if (halvings > 0) {
+      heard >>= Math.min(halvings, Integer.SIZE - 1);
+      halvedMillis = nowMillis;
+    }
+    heard = Math.min(Letter.MOST_BACKLOG, heard + 1);
   }
 
   /** How many more boxes the other side needs than a quiet one, to go on for a round trip. */
   int extraBoxes() {
-    return Math.max(0, run - QUIET_RUN);
+    return Math.max(0, heard - QUIET_NOTES);
   }
 
   void write(ByteWriter out) {
-    out.writeLong(turnsEndMillis).writeInt(run).writeLong(heardMillis);
+    out.writeLong(turnsEndMillis).writeInt(heard).writeLong(halvedMillis);
   }
 
   void restore(ByteReader in) {
     turnsEndMillis = in.readLong();
-    run = in.readInt();
-    heardMillis = in.readLong();
+    heard = in.readInt();
+    halvedMillis = in.readLong();
   }
 }
