@@ -66,8 +66,8 @@ public final class Allegements {
   }
 
   private boolean resemblesOwn(Listing theirs, int reach) {
-    return listings.likenesses().hasAnyLike(theirs)
-        || listings.unmatched().stream()
+    return listings.likenesses(theirs.pair()).hasAnyLike(theirs)
+        || listings.unmatched(theirs.pair()).stream()
             .anyMatch(own -> nearMisses.resemblesAny(theirs, own, reach));
   }
 

@@ -117,7 +117,7 @@ final class Incoming implements Counterparties.Listener {
   private boolean isOfUse(int pair, Note.Offer offer) {
     MatchTerms terms = matching.asListed(offer.terms());
     return offer.answers() != 0
-        || listings.unmatched().stream()
+        || listings.unmatched(pair, terms).stream()
             .anyMatch(own -> matching.choices.concerns(own, pair, terms));
   }
 

@@ -14,7 +14,8 @@ import org.tidewater.protocol.value.Leg;
  * any of those with an allegement may be its mistyped other side, however many others there are.
  */
 final class Likenesses {
-  private static final int COUNT_BYTES = 96;
+  /** For one instruction, if it shares no count with another. */
+static final int MOST_BYTES = 3 * 96;
 
   private record Trait(int pair, Side side, boolean hasCommonId, Field term, long value) {}
 
@@ -56,7 +57,5 @@ final class Likenesses {
     return traits;
   }
 
-  long heapBytes() {
-    return (long) COUNT_BYTES * counts.size();
-  }
+  
 }

@@ -141,7 +141,11 @@ final class Listing extends Row {
     return get(COMMON_ID) != other.get(COMMON_ID);
   }
 
-  boolean hasCommonId() {
+  long commonId() {
+return get(COMMON_ID);
+}
+
+boolean hasCommonId() {
     return is(COMMON_ID);
   }
 

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.matching;
 
+import org.tidewater.ledger.command.MatchTerms;
+import org.tidewater.ledger.command.CommonId;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -34,7 +36,8 @@ final class Listings {
   private final Index byHash = new Index();
   private final Index byParty = new Index();
   private final TermsIndex guessing;
-  private final TermsIndex waiting;
+  private final UnfiledGuesses unfiled;
+private final TermsIndex waiting;
   private final TermsIndex open;
   private final TermsIndex returnedTickets;
   private final List<TermsIndex> unmatched;
@@ -50,11 +53,15 @@ final class Listings {
 
   private long lastNumber;
 
+/** Of those that are this ledger's. */
+private int unmatchedCount;
+
   Listings(Context context, Fit fit) {
     this.context = context;
     this.fit = fit;
     guessing = new TermsIndex(rows, fit);
-    waiting = new TermsIndex(rows, fit);
+    unfiled = new UnfiledGuesses(context.salt());
+waiting = new TermsIndex(rows, fit);
     open = new TermsIndex(rows, fit);
     returnedTickets = new TermsIndex(rows, fit);
     alleged = new TermsIndex(rows, fit);
@@ -118,19 +125,32 @@ final class Listings {
   private void fileByState(Listing listing) {
     TermsIndex index = indexOf(listing);
     if (index != null) {
-      index.add(listing);
-      likenesses.count(listing, 1);
-    }
+unmatchedCount += listing.party() == 0 ? 0 : 1;
+if (listing.state() != State.GUESSING || !unfiled.add(listing)) {
+fileByTerms(listing, index);
+}
+}
     if (listing.state().hasHash()) {
       byHash.add(digestOf(listing), listing.slot());
-    }
-    if (listing.state() == State.ALLEGED) {
-      allegedByNumber.put(listing.number(), listing.slot());
-    }
-    setTimer(listing);
+setTimer(listing);
+}
+if (listing.state() == State.ALLEGED) {
+allegedByNumber.put(listing.number(), listing.slot());
+}
   }
 
-  private @Nullable TermsIndex indexOf(Listing listing) {
+  private void fileByTerms(Listing listing, TermsIndex index) {
+index.add(listing);
+likenesses.count(listing, 1);
+}
+
+private void fileGuess(int slot) {
+Listing guess = at(slot);
+var _ = unfiled.remove(guess);
+fileByTerms(guess, guessing);
+}
+
+private @Nullable TermsIndex indexOf(Listing listing) {
     return switch (listing.state()) {
       case GUESSING -> guessing;
       case WAITING -> waiting;
@@ -170,16 +190,19 @@ final class Listings {
   private void unfileByState(Listing listing) {
     TermsIndex index = indexOf(listing);
     if (index != null) {
-      index.remove(listing);
-      likenesses.count(listing, -1);
-    }
+unmatchedCount -= listing.party() == 0 ? 0 : 1;
+if (!unfiled.remove(listing)) {
+index.remove(listing);
+likenesses.count(listing, -1);
+}
+}
     if (listing.state().hasHash()) {
       byHash.remove(digestOf(listing), listing.slot());
-    }
-    if (listing.state() == State.ALLEGED) {
-      allegedByNumber.remove(listing.number());
-    }
-    timers.clear(listing.slot());
+timers.clear(listing.slot());
+}
+if (listing.state() == State.ALLEGED) {
+allegedByNumber.remove(listing.number());
+}
   }
 
   /** No note names an open taker, except by the first word of its hash. */
@@ -254,7 +277,8 @@ final class Listings {
     return found;
   }
 
-  Likenesses likenesses() {
+  Likenesses likenesses(int pair) {
+unfiled.drain(pair, this::fileGuess);
     return likenesses;
   }
 
@@ -266,14 +290,30 @@ final class Listings {
     return returnedTickets;
   }
 
-  TermsIndex guessing() {
-    return guessing;
-  }
+  /** With all that may match these terms, or has their common id. Every guess has one. */
+TermsIndex guessing(int pair, MatchTerms terms) {
+if (terms.commonId() == CommonId.NONE) {
+unfiled.drain(pair, this::fileGuess);
+} else {
+int slot = unfiled.namesake(pair, terms.commonId());
+if (slot != Rows.NONE) {
+fileGuess(slot);
+}
+}
+return guessing;
+}
 
-  /** Between them they have every instruction here that has no partner. */
-  List<TermsIndex> unmatched() {
-    return unmatched;
-  }
+  /** Between them they have every instruction with this pair that has no partner. */
+List<TermsIndex> unmatched(int pair) {
+unfiled.drain(pair, this::fileGuess);
+return unmatched;
+}
+
+/** The same, but with only such guesses as {@link #guessing} has. */
+List<TermsIndex> unmatched(int pair, MatchTerms terms) {
+var _ = guessing(pair, terms);
+return unmatched;
+}
 
   TermsIndex alleged() {
     return alleged;
@@ -311,7 +351,7 @@ final class Listings {
   }
 
   long heapBytes() {
-    return (long) LISTING_BYTES * rows.size() + likenesses.heapBytes();
+    return (long) LISTING_BYTES * rows.size() + (long) Likenesses.MOST_BYTES * unmatchedCount;
   }
 
   /** The allegements as they are now, for any one thread to index later. */

@@ -371,8 +371,12 @@ public final class Matching {
   /** A listed instruction has its outcome, or has been amended. */
   public void close(long party) {
     Listing own = listings.ofParty(party);
-    int pair = own.pair();
-    crossings.drop(own);
+if (!own.state().hasHash()) {
+listings.remove(own); // No note has spoken of it.
+return;
+}
+int pair = own.pair();
+crossings.drop(own);
     if (hasLapsed(own.deadline())) {
       outgoing.setOffered(own, false);
     }
