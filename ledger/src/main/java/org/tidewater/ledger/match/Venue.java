@@ -2,6 +2,7 @@ package org.tidewater.ledger.match;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.tidewater.ledger.book.HoldingLookahead;
 import org.tidewater.ledger.relay.FrozenRecords;
 import org.tidewater.ledger.relay.OpenRecord;
 import org.tidewater.ledger.section.Section;
@@ -19,7 +20,7 @@ public sealed interface Venue permits SecuritiesVenue, CashVenue {
   /** A message from the top of the other tree. */
   void fromOtherVenue(Message.Across message);
 
-  VenueLookahead lookahead(int mostMessages);
+  VenueLookahead lookahead(HoldingLookahead holdings, int mostMessages);
 
   /** Whether a trade is matched here, or about to be, and has no outcome. */
   boolean awaitsDecision();
