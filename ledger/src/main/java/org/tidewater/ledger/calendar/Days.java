@@ -1,7 +1,7 @@
 package org.tidewater.ledger.calendar;
 
 import java.util.function.BooleanSupplier;
-import java.util.function.LongPredicate;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,15 +58,15 @@ public final class Days {
   private final Book book;
   private final Journal journal;
   private final InstructionTimers timers;
-  private final LongPredicate isBound;
+  private final IntPredicate isBound;
 
-  /** {@code isBound} tells, by its number, whether matching has tied an instruction to another. */
+  /** {@code isBound} tells, by its slot, whether matching has tied an instruction to another. */
   public Days(
       Context context,
       Book book,
       Journal journal,
       InstructionTimers timers,
-      LongPredicate isBound) {
+      IntPredicate isBound) {
     this.context = context;
     this.book = book;
     this.journal = journal;
@@ -281,7 +281,7 @@ public final class Days {
   }
 
   private boolean mayBeMatched(InstructionRow row) {
-    return row.hasListing() && isBound.test(row.number());
+    return row.hasListing() && isBound.test(row.slot());
   }
 
   private Deadline cutOff(int day, int second) {

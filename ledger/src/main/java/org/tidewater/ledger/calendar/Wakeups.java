@@ -1,12 +1,12 @@
 package org.tidewater.ledger.calendar;
 
+import org.tidewater.ledger.context.Sweeps;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.InstructionTable;
 import org.tidewater.ledger.instruction.InstructionTimers;
-import org.tidewater.ledger.instruction.Sweeps;
 import org.tidewater.ledger.table.Timers;
 
 /** Wakes the parties whose times have changed under them, a few in each entry. */

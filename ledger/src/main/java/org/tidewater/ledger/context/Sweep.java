@@ -1,70 +1,42 @@
 package org.tidewater.ledger.context;
 
-import java.util.Arrays;
-import java.util.List;
 import java.util.function.IntConsumer;
-import java.util.function.IntToLongFunction;
-import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
 
-/**
- * Visits every row of a table, oldest first, and only a few in any one entry. Slots differ between
- * replicas, so it keeps the order of age itself.
- */
+/** Visits every row of a table, oldest first, and only a few in any one entry. */
 public final class Sweep {
   static final int ROWS_A_MILLISECOND = 2_000;
 
-  private final IntToLongFunction numbers;
-  private int[] older = {};
-  private int[] younger = {};
-  private int oldest = Rows.NONE;
-  private int youngest = Rows.NONE;
+  private final Sweeps order;
   private int next = Rows.NONE;
   private long nextMillis;
 
-  /** {@code numbers} gives each slot's row a number above 0, which is greater for a younger one. */
-  public Sweep(IntToLongFunction numbers) {
-    this.numbers = numbers;
-  }
-
-  /** For a row that is younger than all others. */
-  public void add(int slot) {
-    if (slot >= older.length) {
-      older = Arrays.copyOf(older, 2 * slot + 1);
-      younger = Arrays.copyOf(younger, older.length);
-    }
-    link(youngest, slot);
-    link(slot, Rows.NONE);
-  }
-
-  public void remove(int slot) {
-    next = next == slot ? younger[slot] : next;
-    link(older[slot], younger[slot]);
-  }
-
-  private void link(int first, int second) {
-    if (first == Rows.NONE) {
-      oldest = second;
-    } else {
-      younger[first] = second;
-    }
-    if (second == Rows.NONE) {
-      youngest = first;
-    } else {
-      older[second] = first;
-    }
+  Sweep(Sweeps order) {
+    this.order = order;
   }
 
   /** One that is under way starts over. */
   public void start() {
-    next = oldest;
+    moveTo(order.oldest());
+  }
+
+  void passOver(int slot) {
+    if (next == slot) {
+      moveTo(order.after(slot));
+    }
+  }
+
+  private void moveTo(int slot) {
+    order.countUnderWay(Boolean.compare(slot != Rows.NONE, isUnderWay()));
+    next = slot;
   }
 
   /** That of the row which it visits next, or 0 if there is none. */
   public long nextNumber() {
-    return isUnderWay() ? numbers.applyAsLong(next) : 0;
+    return isUnderWay() ? order.numberOf(next) : 0;
   }
 
   public boolean isUnderWay() {
@@ -76,7 +48,7 @@ public final class Sweep {
       nextMillis = nowMillis + 1;
       for (int left = ROWS_A_MILLISECOND; left > 0 && isUnderWay(); left--) {
         int slot = next;
-        next = younger[slot];
+        passOver(slot);
         visit.accept(slot);
       }
     }
@@ -86,20 +58,16 @@ public final class Sweep {
     return isUnderWay() ? nextMillis : Timers.NEVER;
   }
 
-  /** It must follow the section of their table. */
-  public static Section section(String tag, List<Sweep> sweeps) {
-    return Section.flat(
-        tag,
-        out -> sweeps.forEach(one -> out.writeVarint(one.nextNumber()).writeVarint(one.nextMillis)),
-        in -> sweeps.forEach(one -> one.restore(in)));
+  void write(ByteWriter out) {
+    out.writeVarint(nextNumber()).writeVarint(nextMillis);
   }
 
-  private void restore(ByteReader in) {
+  void restore(ByteReader in) {
     long number = in.readVarint();
     nextMillis = in.readVarint();
-    next = number == 0 ? Rows.NONE : oldest;
+    moveTo(number == 0 ? Rows.NONE : order.oldest());
     while (isUnderWay() && nextNumber() < number) {
-      next = younger[next];
+      passOver(next);
     }
   }
 }

@@ -72,7 +72,7 @@ public record Amendments(
   }
 
   private boolean isBound(InstructionRow row) {
-    return row.hasListing() && naming.matching().isBound(row.number());
+    return row.hasListing() && naming.matching().isBound(row.slot());
   }
 
   private static Result refuse(Refusal reason) {

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.lifecycle;
 
+import org.tidewater.ledger.context.Sweeps;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -22,7 +23,6 @@ import org.tidewater.ledger.instruction.HoldState;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.InstructionTable;
 import org.tidewater.ledger.instruction.InstructionTimers;
-import org.tidewater.ledger.instruction.Sweeps;
 import org.tidewater.ledger.instrument.Rescaling;
 import org.tidewater.ledger.liquidity.Allocator;
 import org.tidewater.ledger.matching.Matching;
@@ -159,7 +159,7 @@ public final class Arrivals {
 
   private void add(InstructionRow row, Reference reference) {
     table.index(row, reference);
-    sweeps.add(row);
+    sweeps.add(row.slot());
     footprint.add(row);
     if (!row.isFinished()) {
       dues.opened(row);

@@ -35,7 +35,7 @@ public record Changes(
       cancelAlone(row);
     } else if (row.hasListing()) {
       row.askToCancel();
-      naming.matching().cancel(row.number());
+      naming.matching().cancel(row.slot());
       if (!row.isMatched() && row.isOpen() && !row.hold().outlastsAnApproval()) {
         setHold(row, row.hold().heldBy(sender));
       }

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.lifecycle;
 
+import org.tidewater.ledger.context.Sweeps;
 import org.tidewater.ledger.admission.StartGate;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.Ending;
@@ -15,7 +16,6 @@ import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.InstructionRow.Course;
 import org.tidewater.ledger.instruction.InstructionTable;
 import org.tidewater.ledger.instruction.Summaries;
-import org.tidewater.ledger.instruction.Sweeps;
 import org.tidewater.ledger.naming.Guesses;
 import org.tidewater.ledger.naming.Naming;
 import org.tidewater.ledger.oversight.Oversight;
@@ -86,9 +86,9 @@ public record Departures(
     }
     if (row.hasListing()) {
       if (!settled) {
-        naming.matching().endsUnsettled(row.number());
+        naming.matching().endsUnsettled(row.slot());
       }
-      naming.matching().close(row.number());
+      naming.matching().close(row.slot());
     }
     if (settled && row.isGuessing()) {
       guesses.settled(row);
@@ -117,7 +117,7 @@ public record Departures(
 
   private void forget(InstructionRow row) {
     footprint.remove(row);
-    sweeps.remove(row);
+    sweeps.remove(row.slot());
     table.remove(row);
   }
 }

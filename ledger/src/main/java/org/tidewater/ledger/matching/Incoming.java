@@ -153,7 +153,7 @@ final class Incoming implements Counterparties.Listener {
 
   /** Ending one may remove another's listing. */
   private void endGuesses(List<Listing> guesses) {
-    guesses.stream().map(Listing::party).toList().forEach(principals::endGuess);
+    guesses.stream().map(Listing::holder).toList().forEach(principals::endGuess);
   }
 
   private void whileAlleged(Listing theirs, Note note) {
@@ -180,10 +180,10 @@ final class Incoming implements Counterparties.Listener {
       }
       issuer.engage(new Engagement(agreed, take.ownOffer().word0(), take.mark()));
       listings.change(issuer, State.CONFIRMING, issuer.hash());
-      HashLock settling = principals.bind(issuer.party(), take.mark());
+      HashLock settling = principals.bind(issuer.holder(), take.mark());
       issuer.setSettling(settling);
       outgoing.owe(issuer, Owed.CONFIRM);
-      principals.paired(issuer.party(), settling, agreed);
+      principals.paired(issuer.holder(), settling, agreed);
     }
   }
 
@@ -201,7 +201,7 @@ final class Incoming implements Counterparties.Listener {
     if (note instanceof Note.Confirm confirm && !principals.hasUsed(confirm.settling())) {
       matching.confirmed(taker);
       outgoing.repeat(taker, Owed.AGREE);
-      principals.matched(taker.party(), confirm.settling(), taker.agreed());
+      principals.matched(taker.holder(), confirm.settling(), taker.agreed());
     } else if (note instanceof Note.Withdraw || note instanceof Note.Confirm) {
       matching.release(taker);
     }
@@ -224,24 +224,25 @@ final class Incoming implements Counterparties.Listener {
   private void onAgreed(Listing issuer) {
     listings.change(issuer, State.MATCHED, issuer.hash());
     outgoing.repeatCancel(issuer);
-    principals.matched(issuer.party(), issuer.settling(), issuer.agreed());
+    principals.matched(issuer.holder(), issuer.settling(), issuer.agreed());
   }
 
   private void onRetracted(Listing issuer) {
-    long party = issuer.party();
+    int party = issuer.holder();
     if (issuer.cancels()) {
       principals.cancelled(party);
     } else {
       int pair = issuer.pair();
       MatchTerms terms = issuer.terms();
       boolean isAcceptance = issuer.isAcceptance();
-      long age = issuer.age();
+      long number = issuer.party();
+long age = issuer.age();
       // A taker that was matched and has since expired gives the same answer.
       boolean mayHaveMatched =
           !matching.fit.leavesTime(
               issuer.agreed(), context.nowMillis() + context.ladder().skewMillis());
       matching.close(party);
-      matching.enter(party, pair, terms, false, isAcceptance, age);
+      matching.enter(party, number, pair, terms, false, isAcceptance, age);
       principals.unpaired(party, mayHaveMatched);
     }
   }
@@ -280,16 +281,16 @@ final class Incoming implements Counterparties.Listener {
     if (own.cancels() || !mayHaveExpired) {
       own.noteDenial();
       own.noteCounterpartysCancel();
-      principals.counterpartyCancels(own.party());
-      principals.cancelled(own.party());
+      principals.counterpartyCancels(own.holder());
+      principals.cancelled(own.holder());
     }
   }
 
   private void counterpartyCancels(Listing own) {
     own.noteCounterpartysCancel();
-    principals.counterpartyCancels(own.party());
+    principals.counterpartyCancels(own.holder());
     if (own.cancels()) {
-      principals.cancelled(own.party());
+      principals.cancelled(own.holder());
     }
   }
 

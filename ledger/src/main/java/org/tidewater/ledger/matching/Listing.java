@@ -106,7 +106,8 @@ final class Listing extends Row {
   private static final Field DENIES = LAYOUT.flag();
   private static final Field ORPHAN = LAYOUT.flag();
   private static final Field ACCEPTANCE = LAYOUT.flag();
-  private static final Field SECOND_LOOK = LAYOUT.moment();
+  private static final Field HOLDER = LAYOUT.bits(32);
+private static final Field SECOND_LOOK = LAYOUT.moment();
   private static final Field MET = LAYOUT.moment();
 
   // Flags that are stored above the notes that it owes.
@@ -215,7 +216,16 @@ boolean hasCommonId() {
     set(PARTY, party);
   }
 
-  State state() {
+  /** The slot of that instruction, until this is closed. It differs between replicas. */
+int holder() {
+return (int) get(HOLDER);
+}
+
+void setHolder(int slot) {
+set(HOLDER, slot);
+}
+
+State state() {
     return get(STATE, STATES);
   }
 

@@ -1,5 +1,8 @@
 package org.tidewater.ledger.matching;
 
+import java.util.function.LongToIntFunction;
+import java.util.Arrays;
+import org.tidewater.ledger.context.Sweeps;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.CommonId;
 import static java.util.Objects.requireNonNull;
@@ -34,7 +37,7 @@ final class Listings {
   private final Fit fit;
   private final Rows<Void> rows = new Rows<>(Listing.WIDTH);
   private final Index byHash = new Index();
-  private final Index byParty = new Index();
+  private final LongToIntFunction slotOfParty;
   private final TermsIndex guessing;
   private final UnfiledGuesses unfiled;
 private final TermsIndex waiting;
@@ -45,18 +48,23 @@ private final TermsIndex waiting;
   private final NavigableMap<Long, Integer> allegedByNumber = new TreeMap<>();
   private final Likenesses likenesses = new Likenesses();
   private final Timers timers = new Timers();
-  private final Sweep sweep = new Sweep(slot -> at(slot).number());
-  private final Sweep epochSweep = new Sweep(slot -> at(slot).number());
+  private final Sweeps sweeps = new Sweeps(slot -> at(slot).number());
+private final Sweep sweep = sweeps.newSweep();
+private final Sweep epochSweep = sweeps.newSweep();
 
   /** Of the listings that are each counterparty's doing. */
   private final Counts theirs = new Counts();
 
-  private long lastNumber;
+  /** By the slot of each instruction here: that of its listing plus one, unless that is closed. */
+private int[] byParty = {};
+
+private long lastNumber;
 
 /** Of those that are this ledger's. */
 private int unmatchedCount;
 
-  Listings(Context context, Fit fit) {
+  Listings(Context context, Fit fit, LongToIntFunction slotOfParty) {
+this.slotOfParty = slotOfParty;
     this.context = context;
     this.fit = fit;
     guessing = new TermsIndex(rows, fit);
@@ -112,17 +120,15 @@ waiting = new TermsIndex(rows, fit);
   }
 
   private void file(Listing listing) {
-    epochSweep.add(listing.slot());
-    sweep.add(listing.slot());
+    sweeps.add(listing.slot());
     if (listing.party() == 0) {
       theirs.add(listing.pair(), 1);
-    } else {
-      byParty.add(digestOfParty(listing.party()), listing.slot());
-    }
+    } 
     fileByState(listing);
   }
 
   private void fileByState(Listing listing) {
+fileByParty(listing, listing.slot());
     TermsIndex index = indexOf(listing);
     if (index != null) {
 unmatchedCount += listing.party() == 0 ? 0 : 1;
@@ -139,7 +145,16 @@ allegedByNumber.put(listing.number(), listing.slot());
 }
   }
 
-  private void fileByTerms(Listing listing, TermsIndex index) {
+  private void fileByParty(Listing listing, int slot) {
+if (listing.party() != 0 && listing.state() != State.CLOSED) {
+if (listing.holder() >= byParty.length) {
+byParty = Arrays.copyOf(byParty, 2 * listing.holder() + 1);
+}
+byParty[listing.holder()] = slot + 1;
+}
+}
+
+private void fileByTerms(Listing listing, TermsIndex index) {
 index.add(listing);
 likenesses.count(listing, 1);
 }
@@ -179,15 +194,13 @@ private @Nullable TermsIndex indexOf(Listing listing) {
   private void unfile(Listing listing) {
     if (listing.party() == 0) {
       theirs.add(listing.pair(), -1);
-    } else {
-      byParty.remove(digestOfParty(listing.party()), listing.slot());
-    }
-    epochSweep.remove(listing.slot());
-    sweep.remove(listing.slot());
+    } 
+    sweeps.remove(listing.slot());
     unfileByState(listing);
   }
 
   private void unfileByState(Listing listing) {
+fileByParty(listing, Rows.NONE);
     TermsIndex index = indexOf(listing);
     if (index != null) {
 unmatchedCount -= listing.party() == 0 ? 0 : 1;
@@ -210,7 +223,11 @@ allegedByNumber.remove(listing.number());
     return listing.state() == State.OPEN && !listing.isIssuer();
   }
 
-  Sweep epochSweep() {
+  Sweeps sweeps() {
+return sweeps;
+}
+
+Sweep epochSweep() {
     return epochSweep;
   }
 
@@ -228,14 +245,11 @@ allegedByNumber.remove(listing.number());
     return context.salt().of(firstWord, pair);
   }
 
-  private long digestOfParty(long party) {
-    return context.salt().of(party, 0);
-  }
+  
 
   /** The one that a note with this hash is about. */
   @Nullable Listing find(int pair, HashLock hash) {
     return youngest(
-        byHash,
         context.salt().of(hash, pair),
         one ->
             one.pair() == pair
@@ -247,31 +261,44 @@ allegedByNumber.remove(listing.number());
 
   @Nullable Listing findOpenTaker(int pair, long firstWord) {
     return youngest(
-        byHash,
         digestOfTaker(pair, firstWord),
         one -> one.pair() == pair && one.hash().word0() == firstWord && isOpenTaker(one));
   }
 
   /** Whether it is open, or waits for its turn to be. */
-  boolean seeksAMatch(long party) {
-    Listing own = party == 0 ? null : findOfParty(party);
+  boolean seeksAMatch(long number) {
+int party = number == 0 ? Rows.NONE : slotOfParty.applyAsInt(number);
+Listing own = party == Rows.NONE ? null : findOfParty(party);
     return own != null && (own.state() == State.OPEN || own.state() == State.WAITING);
   }
 
-  Listing ofParty(long party) {
+  Listing ofParty(int party) {
     return requireNonNull(findOfParty(party), "not listed");
   }
 
-  @Nullable Listing findOfParty(long party) {
-    return youngest(
-        byParty, digestOfParty(party), one -> one.party() == party && one.state() != State.CLOSED);
-  }
+  @Nullable Listing findOfParty(int party) {
+int slot = slotOfListing(party);
+return slot == Rows.NONE ? null : at(slot);
+}
+
+private int slotOfListing(int party) {
+return party < byParty.length ? byParty[party] - 1 : Rows.NONE;
+}
+
+long touch(int party) {
+int slot = slotOfListing(party);
+return slot == Rows.NONE ? 0 : rows.touch(slot);
+}
+
+long touchFree(int count) {
+return rows.touchFree(count);
+}
 
   /** An index's order differs between replicas, and a counterparty may reuse a hash. */
-  private @Nullable Listing youngest(Index index, long digest, Predicate<Listing> wanted) {
+  private @Nullable Listing youngest(long digest, Predicate<Listing> wanted) {
     Listing found = null;
-    for (int place = index.first(digest); place != Index.END; place = index.next(digest, place)) {
-      Listing one = at(index.slot(place));
+    for (int place = byHash.first(digest); place != Index.END; place = byHash.next(digest, place)) {
+Listing one = at(byHash.slot(place));
       found = wanted.test(one) && (found == null || one.number() > found.number()) ? one : found;
     }
     return found;
@@ -384,6 +411,7 @@ return unmatched;
     for (int left = in.readCount(); left > 0; left--) {
       Listing listing = at(rows.add());
       listing.read(in);
+listing.setHolder(slotOfParty.applyAsInt(listing.party()));
       file(listing);
       restored.accept(listing);
     }

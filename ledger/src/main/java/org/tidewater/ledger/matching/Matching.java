@@ -4,7 +4,6 @@ import java.util.List;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
-import org.tidewater.ledger.context.Sweep;
 import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.matching.Listing.Owed;
 import org.tidewater.ledger.matching.Listing.State;
@@ -52,7 +51,7 @@ public final class Matching {
     this.counterparties = counterparties;
     this.principals = principals;
     fit = new Fit(context.ladder(), context::rulebook);
-    listings = new Listings(context, fit);
+    listings = new Listings(context, fit, principals::slotOf);
     outgoing = new Outgoing(context, counterparties, listings, this::isChangingEpoch);
     room = new Room(context, counterparties, listings, outgoing);
     crossings = new Crossings(context, listings, fit);
@@ -71,9 +70,10 @@ public final class Matching {
    * Takes note of an instruction at once, so that nothing which is meant for it goes to another.
    */
   public void enter(
-      long party, int pair, MatchTerms terms, boolean isGuessing, boolean isAcceptance, long age) {
+      int party, long number, int pair, MatchTerms terms, boolean isGuessing, boolean isAcceptance, long age) {
     Listing own = listings.blank(pair, Note.NO_HASH);
-    own.setParty(party);
+    own.setParty(number);
+own.setHolder(party);
     own.setTerms(asListed(terms));
     own.setAcceptance(isAcceptance);
     own.setAge(age == NEW ? own.number() : age);
@@ -81,7 +81,17 @@ public final class Matching {
     listings.add(own, isGuessing ? State.GUESSING : State.WAITING);
   }
 
-  public boolean knows(long party) {
+  /** Only starts the loads of its listing. */
+public long touch(int party) {
+return listings.touch(party);
+}
+
+/** The same for the rows that so many new ones would take. */
+public long touchFree(int count) {
+return listings.touchFree(count);
+}
+
+public boolean knows(int party) {
     return listings.findOfParty(party) != null;
   }
 
@@ -90,7 +100,7 @@ public final class Matching {
     return !choices.isInVain(pair, terms, true);
   }
 
-  public boolean isGuessingInVain(long party) {
+  public boolean isGuessingInVain(int party) {
     Listing own = listings.ofParty(party);
     return choices.isInVain(own.pair(), own.terms(), false);
   }
@@ -99,7 +109,7 @@ public final class Matching {
    * Two guesses whose terms differ would otherwise end only by the clock, which is too late for one
    * with little time. No state follows from a hint, so it may be lost.
    */
-  public void hintIfPressed(long party) {
+  public void hintIfPressed(int party) {
     Listing own = listings.ofParty(party);
     Counterparty to = counterparties.get(own.pair());
     long notesMillis =
@@ -111,7 +121,7 @@ public final class Matching {
     }
   }
 
-  public void endGuess(long party) {
+  public void endGuess(int party) {
     listings.change(listings.ofParty(party), State.WAITING, Note.NO_HASH);
   }
 
@@ -122,7 +132,7 @@ public final class Matching {
    * @param hash of its own secret
    * @param allegement the one that it accepts, or 0
    */
-  public void open(long party, HashLock hash, long allegement) {
+  public void open(int party, HashLock hash, long allegement) {
     Listing own = listings.ofParty(party);
     int pair = own.pair();
     own.setOffer(hash);
@@ -133,7 +143,7 @@ public final class Matching {
     } else {
       if (accepted != null) {
         own.setAnswers(accepted.hash().word0());
-        accepted.setAcceptor(party);
+        accepted.setAcceptor(own.party());
       }
       takeOrOffer(own);
     }
@@ -195,7 +205,7 @@ public final class Matching {
     if (seeker.state() == State.MATCHED) {
       remind(seeker);
     } else if (seeker.cancels()) {
-      principals.cancelled(seeker.party());
+      principals.cancelled(seeker.holder());
     } else if (!(hasPassedOver && seek(seeker, false))
         && seeker.state() == State.OPEN
         && !seeker.isOffered()) {
@@ -270,7 +280,7 @@ public final class Matching {
         new Engagement(
             ticket.terms().agreedWith(own.deadline(), own.date()),
             taker.offer().word0(),
-            principals.markOf(taker.party(), ticket.hash())));
+            principals.markOf(taker.holder(), ticket.hash())));
     outgoing.drop(taker, Owed.OFFER);
     listings.change(taker, State.TAKING, ticket.hash());
     listings.remove(ticket);
@@ -306,13 +316,13 @@ public final class Matching {
   }
 
   /** Whether a listed instruction is matched, or its counterparty may already think so. */
-  public boolean isBound(long party) {
+  public boolean isBound(int party) {
     State state = listings.ofParty(party).state();
     return state == State.CONFIRMING || state == State.MATCHED;
   }
 
   /** One that has confirmed a taker first hears whether it is matched. */
-  public void cancel(long party) {
+  public void cancel(int party) {
     Listing own = listings.ofParty(party);
     if (own.state() == State.MATCHED && !own.cancels()) {
       if (own.wasRecalled()) {
@@ -334,7 +344,7 @@ public final class Matching {
    *
    * @param heir the hash of that version's offer
    */
-  public long bequeath(long party, HashLock heir) {
+  public long bequeath(int party, HashLock heir) {
     Listing own = listings.ofParty(party);
     own.setTaker(own.state() == State.OPEN ? heir.word0() : own.taker());
     return own.age();
@@ -345,7 +355,7 @@ public final class Matching {
    *
    * @param tells false if the pair is about to begin a new epoch, in which the counterparty asks
    */
-  public void abandon(long party, boolean tells) {
+  public void abandon(int party, boolean tells) {
     Listing own = listings.ofParty(party);
     endsUnsettled(party);
     if (tells) {
@@ -360,7 +370,7 @@ public final class Matching {
     }
   }
 
-  public void endsUnsettled(long party) {
+  public void endsUnsettled(int party) {
     Listing own = listings.ofParty(party);
     crossings.undo(own);
     if (isBound(party)) {
@@ -369,7 +379,7 @@ public final class Matching {
   }
 
   /** A listed instruction has its outcome, or has been amended. */
-  public void close(long party) {
+  public void close(int party) {
     Listing own = listings.ofParty(party);
 if (!own.state().hasHash()) {
 listings.remove(own); // No note has spoken of it.
@@ -454,7 +464,7 @@ crossings.drop(own);
         crossings.section(),
         heirs.section(),
         epochs.section(),
-        Sweep.section("listing-sweeps", List.of(listings.sweep(), listings.epochSweep())));
+        listings.sweeps().section("listing-sweeps"));
   }
 
   private Section section() {

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.naming;
 
+import org.tidewater.ledger.table.Rows;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -176,7 +177,7 @@ public final class Naming implements Principals {
   /** As {@link Matching#bequeath}. */
   public long bequeath(InstructionRow amended, Command.Instruct next) {
     return matching.bequeath(
-        amended.number(), context.hasher().hash(Mark.stem(requireNonNull(next.secret()))));
+        amended.slot(), context.hasher().hash(Mark.stem(requireNonNull(next.secret()))));
   }
 
   /** Before it is hidden. */
@@ -188,23 +189,29 @@ public final class Naming implements Principals {
   }
 
   @Override
-  public Mark markOf(long party, HashLock ticket) {
-    InstructionRow row = table.get(party);
+public int slotOf(long number) {
+InstructionRow row = table.find(number);
+return row == null ? Rows.NONE : row.slot();
+}
+
+@Override
+public Mark markOf(int party, HashLock ticket) {
+    InstructionRow row = table.at(party);
     return context.seals().hide(markOf(row.client(), row.reference(), row.ownSecret()), ticket);
   }
 
   @Override
-  public HashLock bind(long party, Mark taker) {
-    InstructionRow row = table.get(party);
+  public HashLock bind(int party, Mark taker) {
+    InstructionRow row = table.at(party);
     row.setSecret(Mark.settling(row.ownSecret(), markOf(party, offerOf(row)), taker));
     return context.hasher().hash(row.secret());
   }
 
   private void enter(InstructionRow row, Order.Settle order, MatchTerms terms, long age) {
     long allegement = requireNonNull(order.byName()).allegement();
-    matching.enter(table.enrol(row), row.pair(), terms, row.isGuessing(), allegement != 0, age);
+    matching.enter(row.slot(), row.number(), row.pair(), terms, row.isGuessing(), allegement != 0, age);
     if (allegement != 0) {
-      matching.allegements().keepFor(row.number(), row.pair(), allegement, terms);
+      matching.allegements().keepFor(table.enrol(row), row.pair(), allegement, terms);
     }
   }
 
@@ -249,10 +256,10 @@ public final class Naming implements Principals {
    */
   public void reviewGuess(InstructionRow row) {
     if (context.nowMillis() >= row.guessEndMillis()) {
-      boolean isOver = row.guessEndMillis() == 0 || matching.isGuessingInVain(row.number());
+      boolean isOver = row.guessEndMillis() == 0 || matching.isGuessingInVain(row.slot());
       row.guessUntil(isOver ? 0 : guesses.reviewMillis(row));
       if (context.nowMillis() < row.guessEndMillis() && !pacer.isOverloaded()) {
-        matching.hintIfPressed(row.number());
+        matching.hintIfPressed(row.slot());
       }
     }
     if (context.nowMillis() >= row.guessEndMillis()) {
@@ -262,7 +269,7 @@ public final class Naming implements Principals {
 
   public void stopGuessing(InstructionRow row) {
     row.become(Pairing.WAITING);
-    matching.endGuess(row.number());
+    matching.endGuess(row.slot());
   }
 
   /** For one that has no EXPECT or lock. */
@@ -271,7 +278,7 @@ public final class Naming implements Principals {
     row.setSecret(row.ownSecret());
     table.rehash(row, offerOf(row));
     row.become(Pairing.LISTED);
-    matching.open(row.number(), row.hash(), requireNonNull(row.order().byName()).allegement());
+    matching.open(row.slot(), row.hash(), requireNonNull(row.order().byName()).allegement());
   }
 
   public boolean isRevoked(InstructionRow row) {
@@ -306,8 +313,8 @@ public final class Naming implements Principals {
   }
 
   @Override
-  public void matched(long party, HashLock hash, Match.Agreed agreed) {
-    InstructionRow row = table.get(party);
+  public void matched(int party, HashLock hash, Match.Agreed agreed) {
+    InstructionRow row = table.at(party);
     boolean hasTheTerms = row.pairing() == Pairing.PAIRED;
     row.become(Pairing.MATCHED);
     if (!hasTheTerms) {
@@ -332,8 +339,8 @@ public final class Naming implements Principals {
   }
 
   @Override
-  public void unpaired(long party, boolean mayHaveMatched) {
-    InstructionRow row = table.get(party);
+  public void unpaired(int party, boolean mayHaveMatched) {
+    InstructionRow row = table.at(party);
     if (mayHaveMatched) {
       row.noteLateAnswer();
     }
@@ -343,8 +350,8 @@ public final class Naming implements Principals {
   }
 
   @Override
-  public void paired(long party, HashLock hash, Match.Agreed agreed) {
-    InstructionRow row = table.get(party);
+  public void paired(int party, HashLock hash, Match.Agreed agreed) {
+    InstructionRow row = table.at(party);
     holdIfTooDear(row, agreed.cashUnits());
     timers.set(row, Timers.NEVER);
     table.rehash(row, hash);
@@ -372,13 +379,13 @@ public final class Naming implements Principals {
   }
 
   @Override
-  public void counterpartyCancels(long party) {
-    table.get(party).noteCounterpartysCancel();
+  public void counterpartyCancels(int party) {
+    table.at(party).noteCounterpartysCancel();
   }
 
   @Override
-  public void cancelled(long party) {
-    InstructionRow row = table.get(party);
+  public void cancelled(int party) {
+    InstructionRow row = table.at(party);
     row.become(Course.CANCELLING);
     driver.advance(row);
   }
@@ -395,8 +402,8 @@ public final class Naming implements Principals {
   }
 
   @Override
-  public void endGuess(long party) {
-    InstructionRow row = table.find(party);
+  public void endGuess(int party) {
+    InstructionRow row = table.rows().has(party) ? table.at(party) : null;
     if (row != null && row.isGuessing()) {
       row.guessUntil(0);
       driver.advance(row);
@@ -417,7 +424,7 @@ public final class Naming implements Principals {
     for (InstructionRow row :
         InstructionTable.oldestFirst(
             table.rows(),
-            one -> one.hasListing() && !one.isFinished() && !matching.knows(one.number()))) {
+            one -> one.hasListing() && !one.isFinished() && !matching.knows(one.slot()))) {
       enter(row, row.order(), MatchTerms.of(row.order()), Matching.NEW);
     }
   }

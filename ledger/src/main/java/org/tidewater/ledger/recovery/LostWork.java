@@ -135,7 +135,7 @@ public final class LostWork implements OldWork {
 
   private void giveUp(InstructionRow row, boolean tellsCounterparty) {
     if (row.hasListing()) {
-      naming.matching().abandon(row.number(), tellsCounterparty);
+      naming.matching().abandon(row.slot(), tellsCounterparty);
     }
     row.markPredatesLoss();
     add(row);

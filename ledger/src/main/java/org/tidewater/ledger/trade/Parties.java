@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.context.Sweeps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -33,7 +34,6 @@ import org.tidewater.ledger.instruction.Footprint;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.InstructionTable;
 import org.tidewater.ledger.instruction.InstructionTimers;
-import org.tidewater.ledger.instruction.Sweeps;
 import org.tidewater.ledger.instrument.Rescaling;
 import org.tidewater.ledger.intake.AccessChanges;
 import org.tidewater.ledger.intake.Amendments;
@@ -134,7 +134,7 @@ public final class Parties {
     parents = new Parents(relays);
     table = new InstructionTable(context.salt());
     timers = new InstructionTimers(context, table);
-    sweeps = new Sweeps(table);
+    sweeps = new Sweeps(InstructionTable.numbersIn(table.rows()));
     footprint = new Footprint(context.memory());
     dues = new Dues(table, book, footprint);
 
@@ -148,7 +148,7 @@ public final class Parties {
             context, table, lag, (order, nowMillis) -> naming().noteWaitMillis(order, nowMillis));
     gate = new StartGate(context, table, relays, lag, pacer, driver);
     Days days =
-        new Days(context, book, journal, timers, number -> naming().matching().isBound(number));
+        new Days(context, book, journal, timers, slot -> naming().matching().isBound(slot));
     wakeups = new Wakeups(context, table, timers, days, sweeps);
     heardDates = new HeardDates(context, table);
     Sweep byScale = sweeps.newSweep();
@@ -369,7 +369,7 @@ public final class Parties {
   }
 
   public PartyLookahead lookahead(HoldingLookahead holdings, int most) {
-    return new PartyLookahead(table, timers, archive, holdings, context, allocator, most);
+    return new PartyLookahead(table, timers, naming.matching(), archive, holdings, context, allocator, most);
   }
 
   /** Brings the book's expected and promised figures up to date, for a read. */
@@ -423,8 +423,10 @@ public final class Parties {
   }
 
   public void runTimers() {
-    wakeups.runTimers();
-    rescaling.runTimers();
+    if (sweeps.isAnyUnderWay()) {
+wakeups.runTimers();
+rescaling.runTimers();
+}
     revocations.runTimers();
     gate.runCrowds();
     timers.fire(advance);
@@ -452,7 +454,7 @@ public final class Parties {
     sections.add(arrivals.section());
     sections.addAll(allocator.sections());
     sections.addAll(gate.sections());
-    sections.add(sweeps.section());
+    sections.add(sweeps.section("party-sweeps"));
     sections.add(revocations.section());
     sections.add(Section.flat("probes", readiness::write, readiness::restore));
     sections.add(Section.flat("retries", timers::write, timers::restore));

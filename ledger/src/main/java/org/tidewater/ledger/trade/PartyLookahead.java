@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.matching.Matching;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.attempt.AttemptRow.Giving;
@@ -24,7 +25,8 @@ public final class PartyLookahead implements RecordLookahead.Owners {
 
   private final InstructionTable table;
   private final InstructionTimers timers;
-  private final Archive archive;
+  private final Matching matching;
+private final Archive archive;
   private final HoldingLookahead holdings;
   private final RecentCredits recentCredits;
   private final int[] slots;
@@ -40,15 +42,15 @@ public final class PartyLookahead implements RecordLookahead.Owners {
 
   PartyLookahead(
       InstructionTable table,
-      InstructionTimers timers,
-      Archive archive,
+      InstructionTimers timers, Matching matching, Archive archive,
       HoldingLookahead holdings,
       Context context,
       Allocator allocator,
       int most) {
     this.table = table;
     this.timers = timers;
-    this.archive = archive;
+    this.matching = matching;
+this.archive = archive;
     this.holdings = holdings;
     recentCredits = context.recentCredits();
     slots = new int[most];
@@ -96,7 +98,7 @@ public final class PartyLookahead implements RecordLookahead.Owners {
 
   /** For the new instructions. */
   public long loadKeys() {
-    long sum = table.rows().touchFree(hashes.size());
+    long sum = table.rows().touchFree(hashes.size()) + matching.touchFree(hashes.size());
     return sum + table.touch(references, hashes) + archive.touchAll(archived);
   }
 
@@ -107,7 +109,7 @@ public final class PartyLookahead implements RecordLookahead.Owners {
       sum += table.rows().touch(slots[i]) + timers.touch(slots[i]);
     }
     for (int i = 0; i < size; i++) {
-      sum += postings[i] == null ? 0 : table.rows().attached(slots[i]).touch();
+      sum += postings[i] == null ? 0 : table.rows().attached(slots[i]).touch() + matching.touch(slots[i]);
     }
     long seen = 0;
     for (int i = 0; i < size; i++) {

@@ -14,8 +14,9 @@ class SweepTest {
 
   @Test
   void itVisitsAFewAtATimeAndGoesOnAtAReplicaWithOtherSlots() {
-    Sweep sweep = new Sweep(slot -> slot + 1);
-    IntStream.range(0, ROWS).forEach(sweep::add);
+    Sweeps sweeps = new Sweeps(slot -> slot + 1);
+Sweep sweep = sweeps.newSweep();
+IntStream.range(0, ROWS).forEach(sweeps::add);
     List<Integer> visited = new ArrayList<>();
     sweep.start();
     sweep.run(5, slot -> visited.add(slot + 1));
@@ -23,14 +24,15 @@ class SweepTest {
     assertThat(visited).hasSize(Sweep.ROWS_A_MILLISECOND);
 
     int gone = visited.size() + 1;
-    sweep.remove(gone - 1);
+    sweeps.remove(gone - 1);
     List<Integer> left = IntStream.rangeClosed(1, ROWS).filter(n -> n != gone).boxed().toList();
-    Sweep restored = new Sweep(slot -> ROWS - slot);
-    left.forEach(number -> restored.add(ROWS - number));
+    Sweeps elsewhere = new Sweeps(slot -> ROWS - slot);
+Sweep restored = elsewhere.newSweep();
+left.forEach(number -> elsewhere.add(ROWS - number));
     ByteWriter stored = new ByteWriter();
-    Sweep.section("sweep", List.of(sweep)).freezer().get().writeTo(stored);
-    Sweep.section("sweep", List.of(restored)).restorer().accept(new ByteReader(stored.toArray()));
-    while (restored.isUnderWay()) {
+    sweeps.section("sweep").freezer().get().writeTo(stored);
+    elsewhere.section("sweep").restorer().accept(new ByteReader(stored.toArray()));
+    while (elsewhere.isAnyUnderWay()) {
       restored.run(restored.nextMillis(), slot -> visited.add(ROWS - slot));
     }
 
