@@ -21,6 +21,7 @@ final class Bookkeeper {
   private final Context context;
   private final Book book;
   private final Gate gate;
+  private final boolean isFund;
   private final CheckedNumber settled = new CheckedNumber();
   private final CheckedNumber refunded = new CheckedNumber();
 
@@ -28,6 +29,7 @@ final class Bookkeeper {
     this.context = context;
     this.book = book;
     this.gate = gate;
+    this.isFund = context.config().isFund();
   }
 
   /**
@@ -84,7 +86,7 @@ final class Bookkeeper {
   }
 
   private void noteCredit(OpenRecord record) {
-    if (!gate.isRoot() && !gate.goesToParent(record.scope())) {
+    if (!gate.isRoot() && !gate.goesToParent(record)) {
       noteReturn(record);
     } else if (record.isOwn() || !context.recentCredits().isEmpty()) {
       Leg leg = record.leg();
@@ -110,7 +112,7 @@ final class Bookkeeper {
         record.kind() == Kind.TRADE ? Cause.Kind.TRADE : Cause.Kind.TRANSFER,
         holder instanceof Holder.Owner owner ? owner.origin() : null,
         proof,
-        gate.goesToParent(record.scope()) ? context.messagePosition() : 0,
+        gate.goesToParent(record) ? context.messagePosition() : 0,
         holder instanceof Child child ? child.link.sent() + 1 : 0,
         new Receipt(
             new Cutoff(record.cutoffMillis()),
@@ -118,7 +120,7 @@ final class Bookkeeper {
             above,
             decision,
             false,
-            context.config().isFund() ? record.scope() : null));
+            isFund ? record.scope() : null));
   }
 
   long settled() {
