@@ -35,8 +35,14 @@ public interface AgreementRow extends Fields {
 
   /** Where its fields are. No other record can name them. */
   final class At {
-    private static final RowLayout LAYOUT = new RowLayout(Claimant.CLAIM_WORDS);
+    private static final RowLayout LAYOUT = Claimant.rest();
     private static final Pairing[] PAIRINGS = Pairing.values();
+    private static final Field PAIRING = LAYOUT.bits(3);
+    private static final Field HOLDS_SECRET = LAYOUT.flag();
+    private static final Field ASKS_TO_CANCEL = LAYOUT.flag();
+    private static final Field COUNTERPARTY_CANCELS = LAYOUT.flag();
+    private static final Field ANSWERED_LATE = LAYOUT.flag();
+    private static final Field OFFSET = LAYOUT.bits(16);
 
     private static final Wide HASH = LAYOUT.wide();
     private static final Wide SECRET = LAYOUT.wide();
@@ -49,13 +55,7 @@ public interface AgreementRow extends Fields {
      */
     private static final Field JOINT_DATE = LAYOUT.word();
 
-    private static final Field OFFSET = LAYOUT.bits(16);
-    private static final Field ORIGINAL = LAYOUT.bits(32);
-    private static final Field PAIRING = LAYOUT.bits(3);
-    private static final Field HOLDS_SECRET = LAYOUT.flag();
-    private static final Field ASKS_TO_CANCEL = LAYOUT.flag();
-    private static final Field COUNTERPARTY_CANCELS = LAYOUT.flag();
-    private static final Field ANSWERED_LATE = LAYOUT.flag();
+    private static final Field ORIGINAL = LAYOUT.sideBits(32);
 
     private At() {}
 

@@ -41,11 +41,11 @@ public interface AttemptRow extends Fields {
     private static final Field TAGGED = LAYOUT.flag();
     private static final Field HAS_BID = LAYOUT.flag();
     private static final Field GIVING_CUTOFF = LAYOUT.moment();
-    private static final Field FAILURES = LAYOUT.bits(8);
+    private static final Field FAILURES = LAYOUT.sideBits(8);
     private static final Field GETTING_CUTOFF = LAYOUT.moment();
     private static final Field TAG = LAYOUT.word();
-    private static final Field RESTS_UNTIL = LAYOUT.word();
-    private static final Field STALLED = LAYOUT.word();
+    private static final Field RESTS_UNTIL = LAYOUT.sideWord();
+    private static final Field STALLED = LAYOUT.sideWord();
     private static final Field LOCKED = LAYOUT.word();
     private static final Field LAST_CUTOFF = LAYOUT.word();
     private static final Field RUNG = LAYOUT.word();

@@ -17,9 +17,9 @@ public interface DatedRow extends Fields {
 
     private static final Field DAY = LAYOUT.bits(16);
     private static final Field DUE_DAY = LAYOUT.bits(16);
-    private static final Field FAILED_DAY = LAYOUT.bits(16);
-    private static final Field FAIL_CAUSE = LAYOUT.bits(3);
-    private static final Field CAUSE_BEFORE = LAYOUT.bits(3);
+    private static final Field FAILED_DAY = LAYOUT.sideBits(16);
+    private static final Field FAIL_CAUSE = LAYOUT.sideBits(3);
+    private static final Field CAUSE_BEFORE = LAYOUT.sideBits(3);
     private static final Field OPENS_WITH_DAY = LAYOUT.flag();
     private static final Field KEEPS_HOURS = LAYOUT.flag();
 

@@ -72,17 +72,18 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
   private static final Field INSTRUCTED_DEADLINE = LAYOUT.moment();
   private static final Field BLOCKERS = LAYOUT.bits(16);
   private static final Field SCALED_FOR = LAYOUT.bits(31);
-  private static final Field CODE = LAYOUT.bits(32);
   private static final Field NUMBER = LAYOUT.word();
   private static final Field NOT_BEFORE = LAYOUT.word();
   private static final Field TIMER = LAYOUT.word();
-  private static final Field PRIORITY_REVISION = LAYOUT.word();
+  private static final Field PRIORITY_REVISION = LAYOUT.sideWord();
   private static final Field INSTRUCTED = LAYOUT.word();
   private static final Field FUNDED = LAYOUT.word();
-  private static final Field REFERENCE_DIGEST = LAYOUT.word();
+  private static final Field REFERENCE_DIGEST = LAYOUT.bits(32);
+  private static final Field CODE = LAYOUT.bits(32);
   private static final Field ARCHIVE_KEY = LAYOUT.word();
 
   static final int WIDTH = LAYOUT.words();
+static final int SIDE_WIDTH = LAYOUT.sideWords();
 
   private final Rows<Details> rows;
 
@@ -90,9 +91,14 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
   private @Nullable Reference reference;
 
   public InstructionRow(Rows<Details> rows, int slot) {
-    super(rows, slot);
-    this.rows = rows;
-  }
+    super(rows, slot, WIDTH, SIDE_WIDTH);
+this.rows = rows;
+}
+
+@Override
+protected int sideWords() {
+return SIDE_WIDTH;
+}
 
   // What it was instructed to do.
 
@@ -512,13 +518,13 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
     set(MAY_BE_WAITING, true);
   }
 
-  /** Under which {@link InstructionTable} has it. */
+  /** As much of the digest under which {@link InstructionTable} has it as an index keeps. */
   public long referenceDigest() {
-    return get(REFERENCE_DIGEST);
+    return get(REFERENCE_DIGEST) << Integer.SIZE;
   }
 
   void setReferenceDigest(long digest) {
-    set(REFERENCE_DIGEST, digest);
+    set(REFERENCE_DIGEST, digest >>> Integer.SIZE);
   }
 
   /** Only for looking ahead, so a restore leaves it out. */

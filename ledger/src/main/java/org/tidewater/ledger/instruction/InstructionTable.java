@@ -20,7 +20,7 @@ import org.tidewater.protocol.value.HashLock;
 
 /** The parties' rows. One is found by reference and by hash until it finishes. */
 public final class InstructionTable {
-  private final Rows<Details> rows = new Rows<>(InstructionRow.WIDTH);
+  private final Rows<Details> rows = new Rows<>(InstructionRow.WIDTH, InstructionRow.SIDE_WIDTH);
   private final Index byNumber = new Index();
   private final Index byReference = new Index();
   private final Index byHash = new Index();

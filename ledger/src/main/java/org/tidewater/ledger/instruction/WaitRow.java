@@ -11,9 +11,9 @@ public interface WaitRow extends Fields {
   final class At {
     private static final RowLayout LAYOUT = AttemptRow.At.rest();
     private static final Field RANK = LAYOUT.bits(32);
-    private static final Field REFUNDS = LAYOUT.bits(2);
+    private static final Field REFUNDS = LAYOUT.sideBits(2);
     private static final Field ASKED = LAYOUT.word();
-    private static final Field LOOK = LAYOUT.word();
+    private static final Field LOOK = LAYOUT.sideWord();
     private static final Field PLACE = LAYOUT.word();
     private static final Field ANSWERED = LAYOUT.flag();
     private static final Field ASKS_LATE = LAYOUT.flag();

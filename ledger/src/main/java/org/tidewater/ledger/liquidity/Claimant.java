@@ -22,22 +22,27 @@ public abstract class Claimant extends Row {
   private static final Claim[] CLAIMS = Claim.values();
   private static final Approach[] APPROACHES = Approach.values();
 
-  private static final RowLayout LAYOUT = new RowLayout();
-  private static final Field CLAIM_MILLIS = LAYOUT.moment();
-  private static final Field SHARE = LAYOUT.bits(16);
-  private static final Field PAUSE_END = LAYOUT.moment();
-  private static final Field CLAIM = LAYOUT.bits(3);
-  private static final Field APPROACH = LAYOUT.bits(2);
-  private static final Field OWES_PAUSE = LAYOUT.flag();
-  private static final Field LOOKS = LAYOUT.bits(4);
-  private static final Field SINCE_FLOW = LAYOUT.word();
-  private static final Field DUE_FLOW = LAYOUT.word();
+  private static final RowLayout LAYOUT = RowLayout.withSide();
+  private static final Field CLAIM_MILLIS = LAYOUT.sideMoment();
+  private static final Field SHARE = LAYOUT.sideBits(16);
+  private static final Field PAUSE_END = LAYOUT.sideMoment();
+  private static final Field CLAIM = LAYOUT.sideBits(3);
+  private static final Field APPROACH = LAYOUT.sideBits(2);
+  private static final Field OWES_PAUSE = LAYOUT.sideBits(1);
+  private static final Field LOOKS = LAYOUT.sideBits(4);
+  private static final Field SINCE_FLOW = LAYOUT.sideWord();
+  private static final Field DUE_FLOW = LAYOUT.sideWord();
 
-  public static final int CLAIM_WORDS = LAYOUT.words();
+  
 
-  protected Claimant(Rows<?> rows, int slot) {
-    super(rows, slot);
-  }
+  protected Claimant(Rows<?> rows, int slot, int fieldWords, int sideWords) {
+super(rows, slot, fieldWords, sideWords);
+}
+
+/** For the fields that follow these. */
+public static RowLayout rest() {
+return LAYOUT.rest();
+}
 
   /** Greater for a younger one. It names this one in snapshots, and never leaves the ledger. */
   public abstract long number();

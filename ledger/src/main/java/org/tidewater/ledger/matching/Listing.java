@@ -67,12 +67,14 @@ final class Listing extends Row {
   private static final Owed[] NOTES = Owed.values();
   private static final Side[] SIDES = Side.values();
 
-  private static final RowLayout LAYOUT = new RowLayout();
-  private static final RowLayout.Wide HASH = LAYOUT.wide();
-  private static final RowLayout.Wide OFFER = LAYOUT.wide();
-  private static final RowLayout.Wide SETTLING = LAYOUT.wide();
-  private static final Field MARK_VERSION = LAYOUT.word();
-  private static final Field MARK_REFERENCE = LAYOUT.word();
+  private static final RowLayout LAYOUT = RowLayout.withSide();
+  private static final Field CURRENCY = LAYOUT.bits(16);
+  private static final Field PAIR = LAYOUT.bits(16);
+  private static final Field SIDE = LAYOUT.flag();
+  private static final Field STATE = LAYOUT.bits(3);
+  private static final Field ISSUER = LAYOUT.flag();
+  private static final Field ORPHAN = LAYOUT.flag();
+  private static final Field ACCEPTANCE = LAYOUT.flag();
   private static final Field NUMBER = LAYOUT.word();
   private static final Field AGE = LAYOUT.word();
   private static final Field PARTY = LAYOUT.word();
@@ -80,35 +82,35 @@ final class Listing extends Row {
   private static final Field QUANTITY = LAYOUT.word();
   private static final Field AMOUNT = LAYOUT.word();
   private static final Field COMMON_ID = LAYOUT.word();
-  private static final Field ANSWERS = LAYOUT.word();
-  private static final Field TAKER = LAYOUT.word();
   private static final Field NOT_BEFORE = LAYOUT.word();
   private static final Field DEADLINE = LAYOUT.moment();
   private static final Field OFFSET = LAYOUT.bits(16);
   private static final Field LISTED = LAYOUT.moment();
   private static final Field TRADE_DAY = LAYOUT.bits(16);
-  private static final Field AGREED_AMOUNT = LAYOUT.word();
-  private static final Field AGREED_NOT_BEFORE = LAYOUT.word();
-  private static final Field AGREED_DEADLINE = LAYOUT.moment();
-  private static final Field AGREED_OFFSET = LAYOUT.bits(16);
-  private static final Field CURRENCY = LAYOUT.bits(16);
-  private static final Field PAIR = LAYOUT.bits(16);
-  private static final Field SIDE = LAYOUT.flag();
-  private static final Field STATE = LAYOUT.bits(3);
-  private static final Field OWED = LAYOUT.bits(10);
-  private static final Field RETURNED = LAYOUT.flag();
-  private static final Field OFFERED = LAYOUT.flag();
-  private static final Field RECALLED = LAYOUT.flag();
-  private static final Field PASSED_OVER = LAYOUT.flag();
-  private static final Field ISSUER = LAYOUT.flag();
-  private static final Field CANCELS = LAYOUT.flag();
-  private static final Field COUNTERPARTY_CANCELS = LAYOUT.flag();
-  private static final Field DENIES = LAYOUT.flag();
-  private static final Field ORPHAN = LAYOUT.flag();
-  private static final Field ACCEPTANCE = LAYOUT.flag();
   private static final Field HOLDER = LAYOUT.bits(32);
-private static final Field SECOND_LOOK = LAYOUT.moment();
-  private static final Field MET = LAYOUT.moment();
+  
+// A guess has none of these.
+private static final RowLayout.Wide HASH = LAYOUT.sideWide();
+  private static final RowLayout.Wide OFFER = LAYOUT.sideWide();
+  private static final RowLayout.Wide SETTLING = LAYOUT.sideWide();
+  private static final Field MARK_VERSION = LAYOUT.sideWord();
+  private static final Field MARK_REFERENCE = LAYOUT.sideWord();
+  private static final Field ANSWERS = LAYOUT.sideWord();
+  private static final Field TAKER = LAYOUT.sideWord();
+  private static final Field AGREED_AMOUNT = LAYOUT.sideWord();
+  private static final Field AGREED_NOT_BEFORE = LAYOUT.sideWord();
+  private static final Field AGREED_DEADLINE = LAYOUT.sideMoment();
+  private static final Field AGREED_OFFSET = LAYOUT.sideBits(16);
+private static final Field SECOND_LOOK = LAYOUT.sideMoment();
+  private static final Field OWED = LAYOUT.sideBits(10);
+  private static final Field RETURNED = LAYOUT.sideBits(1);
+  private static final Field OFFERED = LAYOUT.sideBits(1);
+  private static final Field RECALLED = LAYOUT.sideBits(1);
+  private static final Field PASSED_OVER = LAYOUT.sideBits(1);
+  private static final Field CANCELS = LAYOUT.sideBits(1);
+  private static final Field COUNTERPARTY_CANCELS = LAYOUT.sideBits(1);
+  private static final Field MET = LAYOUT.sideMoment();
+  private static final Field DENIES = LAYOUT.sideBits(1);
 
   // Flags that are stored above the notes that it owes.
   private static final int RETURNED_BIT = 16;
@@ -119,10 +121,16 @@ private static final Field SECOND_LOOK = LAYOUT.moment();
   private static final int DENIES_BIT = 21;
 
   static final int WIDTH = LAYOUT.words();
+static final int SIDE_WIDTH = LAYOUT.sideWords();
 
   Listing(Rows<?> rows, int slot) {
-    super(rows, slot, WIDTH);
-  }
+    super(rows, slot, WIDTH, SIDE_WIDTH);
+}
+
+@Override
+protected int sideWords() {
+return SIDE_WIDTH;
+}
 
   void fill(long number, int pair, HashLock offer, long nowMillis) {
     set(NUMBER, number);

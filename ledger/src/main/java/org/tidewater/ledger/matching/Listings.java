@@ -35,7 +35,7 @@ final class Listings {
 
   private final Context context;
   private final Fit fit;
-  private final Rows<Void> rows = new Rows<>(Listing.WIDTH);
+  private final Rows<Void> rows = new Rows<>(Listing.WIDTH, Listing.SIDE_WIDTH);
   private final Index byHash = new Index();
   private final LongToIntFunction slotOfParty;
   private final TermsIndex guessing;

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.table;
 
+import java.util.Arrays;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Secret;
 
@@ -19,12 +20,31 @@ public abstract class Row implements Fields {
 
   /** Given the table's width as a constant, the checksum compiles to code with no loop. */
   protected Row(Rows<?> rows, int slot, int fieldWords) {
-    this.words = rows.pageOf(slot);
-    this.start = Rows.startOf(slot, fieldWords + 1);
-    this.slot = slot;
-    this.checksumAt = start + fieldWords;
-    Rows.verify(words, start, fieldWords, slot);
-  }
+this(rows, slot, fieldWords, 0);
+}
+
+/** For one that overrides {@link #sideWords}. */
+protected Row(Rows<?> rows, int slot, int fieldWords, int sideWords) {
+this.words = rows.pageOf(slot);
+this.start = Rows.startOf(slot, fieldWords + 1, sideWords);
+this.slot = slot;
+this.checksumAt = start + fieldWords;
+Rows.verify(words, start, fieldWords, sideWords, slot);
+}
+
+/** As its layout has them. */
+protected int sideWords() {
+return 0;
+}
+
+/** Whether this word is at its side, which holds what an earlier row left there. */
+private boolean lacks(int word) {
+return word < 0 && words[start] >= 0;
+}
+
+private long word(int word) {
+return lacks(word) ? 0 : words[start + word];
+}
 
   public final int slot() {
     return slot;
@@ -32,16 +52,27 @@ public abstract class Row implements Fields {
 
   @Override
   public final long get(RowLayout.Field field) {
-    return field.in(words[start + field.word()]);
+    return field.in(word(field.word()));
   }
 
   @Override
   public final void set(RowLayout.Field field, long value) {
-    long others = words[start + field.word()] & ~(field.mask() << field.shift());
+    long others = word(field.word()) & ~(field.mask() << field.shift());
     put(field.word(), others | ((value & field.mask()) << field.shift()));
   }
 
-  private void put(int word, long value) {
+  private void openSide() {
+Arrays.fill(words, start - sideWords(), start, 0);
+put(0, words[start] | Long.MIN_VALUE);
+}
+
+private void put(int word, long value) {
+if (lacks(word)) {
+if (value == 0) {
+return;
+}
+openSide();
+}
     words[checksumAt] += Rows.weigh(word, value - words[start + word]);
     words[start + word] = value;
   }
@@ -75,17 +106,17 @@ public abstract class Row implements Fields {
 
   @Override
   public final HashLock getHash(RowLayout.Wide field) {
-    int at = start + field.word();
-    return new HashLock(words[at], words[at + 1], words[at + 2], words[at + 3]);
+    int at = field.word();
+    return new HashLock(word(at), word(at + 1), word(at + 2), word(at + 3));
   }
 
   @Override
   public final boolean holds(RowLayout.Wide field, HashLock hash) {
-    int at = start + field.word();
-    return words[at] == hash.word0()
-        && words[at + 1] == hash.word1()
-        && words[at + 2] == hash.word2()
-        && words[at + 3] == hash.word3();
+    int at = field.word();
+    return word(at) == hash.word0()
+        && word(at + 1) == hash.word1()
+        && word(at + 2) == hash.word2()
+        && word(at + 3) == hash.word3();
   }
 
   @Override
@@ -95,8 +126,8 @@ public abstract class Row implements Fields {
 
   @Override
   public final Secret getSecret(RowLayout.Wide field) {
-    int at = start + field.word();
-    return new Secret(words[at], words[at + 1], words[at + 2], words[at + 3]);
+    int at = field.word();
+    return new Secret(word(at), word(at + 1), word(at + 2), word(at + 3));
   }
 
   @Override

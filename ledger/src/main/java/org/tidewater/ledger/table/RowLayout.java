@@ -20,19 +20,28 @@ public final class RowLayout {
     }
   }
 
-  private int words;
+  private static final int MOMENT_BITS = 48;
+
+private int words;
   private int bitsLeft;
+private int sideWords;
+private int sideBitsLeft;
 
   public RowLayout() {}
 
-  /** For the fields that follow so many words of another layout. */
-  public RowLayout(int words) {
-    this.words = words;
-  }
+  /** For a row that may have side fields. Its first bit says whether it has any that is not zero. */
+public static RowLayout withSide() {
+RowLayout layout = new RowLayout();
+var _ = layout.flag();
+return layout;
+}
 
   /** For the fields that follow these, in what is left of the last word too. */
   public RowLayout rest() {
-    RowLayout rest = new RowLayout(words);
+    RowLayout rest = new RowLayout();
+rest.words = words;
+rest.sideWords = sideWords;
+rest.sideBitsLeft = sideBitsLeft;
     rest.bitsLeft = bitsLeft;
     return rest;
   }
@@ -56,7 +65,7 @@ public final class RowLayout {
 
   /** For a deadline or a cut-off, which are bounded. */
   public Field moment() {
-    return bits(48);
+    return bits(MOMENT_BITS);
   }
 
   public Wide wide() {
@@ -65,7 +74,38 @@ public final class RowLayout {
     return new Wide(words - 4);
   }
 
-  public int words() {
+  /**
+ * For what is zero in a usual row. Side fields lie before the row's first word, and are neither
+ * loaded, cleared nor checked until one is set.
+ */
+public Field sideBits(int count) {
+if (count > sideBitsLeft) {
+sideWords++;
+sideBitsLeft = Long.SIZE;
+}
+sideBitsLeft -= count;
+return new Field(-sideWords, sideBitsLeft, -1L >>> (Long.SIZE - count));
+}
+
+public Field sideWord() {
+return sideBits(Long.SIZE);
+}
+
+public Field sideMoment() {
+return sideBits(MOMENT_BITS);
+}
+
+public Wide sideWide() {
+sideWords += 4;
+sideBitsLeft = 0;
+return new Wide(-sideWords);
+}
+
+public int sideWords() {
+return sideWords;
+}
+
+public int words() {
     return words;
   }
 }

@@ -29,7 +29,10 @@ public final class Rows<A> {
   private static final Object[] NO_OBJECTS = {};
 
   private final int fieldWords;
-  private final int width;
+  private final int sideWords;
+
+/** Of the fields and their checksum. */
+private final int width;
   private long[][] pages = {};
   private @Nullable Object[][] objects = {};
   private boolean[] shared = {};
@@ -50,9 +53,15 @@ public final class Rows<A> {
   private final CheckedNumber size = new CheckedNumber();
 
   public Rows(int fieldWords) {
-    this.fieldWords = fieldWords;
-    this.width = fieldWords == 0 ? 0 : fieldWords + 1;
-  }
+this(fieldWords, 0);
+}
+
+/** As {@link RowLayout#sideWords}. */
+public Rows(int fieldWords, int sideWords) {
+this.fieldWords = fieldWords;
+this.sideWords = sideWords;
+this.width = fieldWords == 0 ? 0 : fieldWords + 1;
+}
 
   public int size() {
     return size.asInt();
@@ -66,7 +75,7 @@ public final class Rows<A> {
       resize(Math.max(1, 2 * page));
     }
     if (pages[page].length == 0) {
-      pages[page] = new long[PAGE_ROWS * width];
+      pages[page] = new long[PAGE_ROWS * (sideWords + width)];
     }
     int slot = page << PAGE_BITS | Long.numberOfTrailingZeros(~usedIn(page));
     flip(slot);
@@ -194,7 +203,7 @@ public final class Rows<A> {
 
   /** The rows as they are now, for any one thread to read. It costs a few bytes a page. */
   public Rows<A> freeze() {
-    Rows<A> frozen = new Rows<>(fieldWords);
+    Rows<A> frozen = new Rows<>(fieldWords, sideWords);
     frozen.pages = pages.clone();
     frozen.objects = objects.clone();
     frozen.shared = new boolean[shared.length];
@@ -215,21 +224,26 @@ public final class Rows<A> {
   }
 
   private int startOf(int slot) {
-    return startOf(slot, width);
+    return startOf(slot, width, sideWords);
   }
 
-  static int startOf(int slot, int width) {
-    return (slot & (PAGE_ROWS - 1)) * width;
-  }
+  static int startOf(int slot, int width, int sideWords) {
+return (slot & (PAGE_ROWS - 1)) * (sideWords + width) + sideWords;
+}
 
-  static void verify(long[] page, int start, int fieldWords, int slot) {
+  static void verify(long[] page, int start, int fieldWords, int sideWords, int slot) {
     // A row that has been removed may have lost its page.
     if (page.length > 0) {
       long sum = checksumOfZeros(slot);
       for (int word = 0; word < fieldWords; word++) {
         sum += weigh(word, page[start + word]);
       }
-      Damage.check(sum == page[start + fieldWords], "a row");
+      if (sideWords > 0 && page[start] < 0) {
+for (int word = -sideWords; word < 0; word++) {
+sum += weigh(word, page[start + word]);
+}
+}
+Damage.check(sum == page[start + fieldWords], "a row");
     }
   }
 

@@ -109,9 +109,10 @@ this.archive = archive;
       sum += table.rows().touch(slots[i]) + timers.touch(slots[i]);
     }
     for (int i = 0; i < size; i++) {
-      sum += postings[i] == null ? 0 : table.rows().attached(slots[i]).touch() + matching.touch(slots[i]);
+      sum += postings[i] == null ? 0 : table.rows().attached(slots[i]).touch();
     }
     long seen = 0;
+int ending = 0;
     for (int i = 0; i < size; i++) {
       InstructionRow row = table.at(slots[i]);
       noteHolding(row, postings[i]);
@@ -121,11 +122,13 @@ this.archive = archive;
             || row.isBooked(Direction.OUT)
             || (seen & 1L << slots[i]) != 0) {
           noteKeys(row.referenceDigest(), row.archiveKey(), row.hash());
+slots[ending++] = row.slot();
         }
         seen |= 1L << slots[i];
       }
     }
-    return sum + recentCredits.touchKeys(credited);
+    size = ending;
+return sum + recentCredits.touchKeys(credited);
   }
 
   private void noteHolding(InstructionRow row, @Nullable Direction posting) {
@@ -140,8 +143,11 @@ this.archive = archive;
 
   /** For those that will book their last leg. It forgets them all. */
   public long loadEndings() {
-    size = 0;
-    return table.touch(references, hashes)
+    long sum = 0;
+while (size > 0) {
+sum += matching.touch(slots[--size]);
+}
+return sum + table.touch(references, hashes)
         + archive.touchNewest(archived)
         + recentCredits.touchRows(credited);
   }
