@@ -1,5 +1,6 @@
 package org.tidewater.ledger.matching;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Match;
@@ -153,7 +154,11 @@ final class Incoming implements Counterparties.Listener {
 
   /** Ending one may remove another's listing. */
   private void endGuesses(List<Listing> guesses) {
-    guesses.stream().map(Listing::holder).toList().forEach(principals::endGuess);
+    int[] parties = new int[guesses.size()];
+Arrays.setAll(parties, place -> guesses.get(place).holder());
+for (int party : parties) {
+principals.endGuess(party);
+}
   }
 
   private void whileAlleged(Listing theirs, Note note) {

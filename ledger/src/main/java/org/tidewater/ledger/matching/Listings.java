@@ -39,14 +39,14 @@ final class Listings {
   private final Index byHash = new Index();
   private final LongToIntFunction slotOfParty;
   private final TermsIndex guessing;
-  private final UnfiledGuesses unfiled;
+  private final Unfiled unfiled;
 private final TermsIndex waiting;
   private final TermsIndex open;
   private final TermsIndex returnedTickets;
   private final List<TermsIndex> unmatched;
   private final TermsIndex alleged;
   private final NavigableMap<Long, Integer> allegedByNumber = new TreeMap<>();
-  private final Likenesses likenesses = new Likenesses();
+  private final Likenesses likenesses = new Likenesses(this::at);
   private final Timers timers = new Timers();
   private final Sweeps sweeps = new Sweeps(slot -> at(slot).number());
 private final Sweep sweep = sweeps.newSweep();
@@ -68,7 +68,7 @@ this.slotOfParty = slotOfParty;
     this.context = context;
     this.fit = fit;
     guessing = new TermsIndex(rows, fit);
-    unfiled = new UnfiledGuesses(context.salt());
+    unfiled = new Unfiled(context.salt());
 waiting = new TermsIndex(rows, fit);
     open = new TermsIndex(rows, fit);
     returnedTickets = new TermsIndex(rows, fit);
@@ -132,7 +132,7 @@ fileByParty(listing, listing.slot());
     TermsIndex index = indexOf(listing);
     if (index != null) {
 unmatchedCount += listing.party() == 0 ? 0 : 1;
-if (listing.state() != State.GUESSING || !unfiled.add(listing)) {
+if (!unfiled.add(listing)) {
 fileByTerms(listing, index);
 }
 }
@@ -156,13 +156,13 @@ byParty[listing.holder()] = slot + 1;
 
 private void fileByTerms(Listing listing, TermsIndex index) {
 index.add(listing);
-likenesses.count(listing, 1);
+likenesses.add(listing);
 }
 
-private void fileGuess(int slot) {
-Listing guess = at(slot);
-var _ = unfiled.remove(guess);
-fileByTerms(guess, guessing);
+private void fileNow(int slot) {
+Listing listing = at(slot);
+var _ = unfiled.remove(listing);
+fileByTerms(listing, requireNonNull(indexOf(listing)));
 }
 
 private @Nullable TermsIndex indexOf(Listing listing) {
@@ -206,7 +206,7 @@ fileByParty(listing, Rows.NONE);
 unmatchedCount -= listing.party() == 0 ? 0 : 1;
 if (!unfiled.remove(listing)) {
 index.remove(listing);
-likenesses.count(listing, -1);
+likenesses.remove(listing);
 }
 }
     if (listing.state().hasHash()) {
@@ -305,7 +305,7 @@ Listing one = at(byHash.slot(place));
   }
 
   Likenesses likenesses(int pair) {
-unfiled.drain(pair, this::fileGuess);
+unfiled.drain(pair, this::fileNow);
     return likenesses;
   }
 
@@ -317,14 +317,14 @@ unfiled.drain(pair, this::fileGuess);
     return returnedTickets;
   }
 
-  /** With all that may match these terms, or has their common id. Every guess has one. */
+  /** With all that may match these terms, or has their common id. */
 TermsIndex guessing(int pair, MatchTerms terms) {
 if (terms.commonId() == CommonId.NONE) {
-unfiled.drain(pair, this::fileGuess);
+unfiled.drain(pair, this::fileNow);
 } else {
 int slot = unfiled.namesake(pair, terms.commonId());
 if (slot != Rows.NONE) {
-fileGuess(slot);
+fileNow(slot);
 }
 }
 return guessing;
@@ -332,11 +332,11 @@ return guessing;
 
   /** Between them they have every instruction with this pair that has no partner. */
 List<TermsIndex> unmatched(int pair) {
-unfiled.drain(pair, this::fileGuess);
+unfiled.drain(pair, this::fileNow);
 return unmatched;
 }
 
-/** The same, but with only such guesses as {@link #guessing} has. */
+/** The same, but only with all that may match these terms, or has their common id. */
 List<TermsIndex> unmatched(int pair, MatchTerms terms) {
 var _ = guessing(pair, terms);
 return unmatched;

@@ -423,8 +423,10 @@ crossings.drop(own);
   /** An allegement lapses by itself, since its ledger may be gone. */
   public void runTimers() {
     epochs.runTimers();
-    room.runTimers();
-    sweep();
+room.runTimers();
+if (listings.sweep().isUnderWay()) {
+sweep();
+}
     while (listings.timers().isDue(context.nowMillis()) && pace.step(context.nowMillis())) {
       Listing due = listings.at(listings.timers().poll());
       if (due.secondLookMillis() == 0) {

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.matching;
 
-import java.util.Comparator;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -36,12 +35,14 @@ final class NoteQueue {
 
   private static final int MOST_SPANS_COUNTED = 64;
 
-  private record Place(int pair, Lane lane, long dueMillis, long number) {
-    static final Comparator<Place> ORDER =
-        Comparator.comparingInt(Place::pair)
-            .thenComparing(Place::lane)
-            .thenComparingLong(Place::dueMillis)
-            .thenComparingLong(Place::number);
+  private record Place(int pair, Lane lane, long dueMillis, long number) implements Comparable<Place> {
+@Override
+public int compareTo(Place other) {
+int order = Integer.compare(pair, other.pair);
+order = order != 0 ? order : lane.compareTo(other.lane);
+order = order != 0 ? order : Long.compare(dueMillis, other.dueMillis);
+return order != 0 ? order : Long.compare(number, other.number);
+}
 
     static Place of(Listing listing) {
       return listing.state() == State.OPEN || listing.hasEndedUnmatched()
@@ -59,8 +60,8 @@ final class NoteQueue {
   }
 
   private final Listings listings;
-  private final NavigableMap<Place, Integer> slots = new TreeMap<>(Place.ORDER);
-  private final NavigableMap<Place, Integer> counts = new TreeMap<>(Place.ORDER);
+  private final NavigableMap<Place, Integer> slots = new TreeMap<>();
+  private final NavigableMap<Place, Integer> counts = new TreeMap<>();
 
   NoteQueue(Listings listings) {
     this.listings = listings;
@@ -68,8 +69,11 @@ final class NoteQueue {
 
   /** After each change to what it owes, and before a change to its state. */
   void file(Listing listing) {
-    Place place = Place.of(listing);
     boolean owes = listing.firstOwed() != null;
+if (!owes && isEmpty()) {
+return;
+}
+Place place = Place.of(listing);
     boolean owed = (owes ? slots.put(place, listing.slot()) : slots.remove(place)) != null;
     if (owes != owed) {
       counts.merge(
@@ -77,7 +81,11 @@ final class NoteQueue {
     }
   }
 
-  @Nullable Listing first(int pair, Lane lane) {
+  boolean isEmpty() {
+return slots.isEmpty();
+}
+
+@Nullable Listing first(int pair, Lane lane) {
     var next = slots.ceilingEntry(new Place(pair, lane, 0, 0));
     return next != null && next.getKey().pair() == pair && next.getKey().lane() == lane
         ? listings.at(next.getValue())

@@ -3,7 +3,6 @@ package org.tidewater.ledger.matching;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,7 +14,6 @@ import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.MatchTerms;
@@ -251,24 +249,17 @@ final class TermsIndex {
       Key wanted, LongPredicate tolerates, Predicate<Listing> fits, List<Listing> found) {
     NavigableMap<Key, Integer> slots = slotsOf(wanted.pair);
     int vainLeft = MOST_VAIN_AMOUNTS;
-    for (Key first : firstOfEachDates(wanted).toList()) {
-      Key last = first.lastOfItsDates();
-      if (first.mayHaveDatesOf(wanted)) {
-        Key middle = first.firstWith(wanted.amount);
-        for (Key next : Arrays.asList(slots.ceilingKey(middle), slots.lowerKey(middle))) {
-          while (next != null
-              && next.lastOfItsDates().equals(last)
-              && tolerates.test(next.amount)
-              && !collectWithAmountOf(next, wanted.deadline, fits, found)
-              && vainLeft-- > 0) {
-            next =
-                next.amount < wanted.amount
-                    ? slots.lowerKey(next.firstWith(next.amount))
-                    : slots.higherKey(next.lastOfItsAmount());
-          }
-        }
-      }
-    }
+    for (Key first : firstOfEachDates(wanted)) {
+Key last = first.lastOfItsDates();
+if (first.mayHaveDatesOf(wanted)) {
+Key middle = first.firstWith(wanted.amount);
+for (Key next : new Key[] {slots.ceilingKey(middle), slots.lowerKey(middle)}) {
+while (next != null && next.lastOfItsDates().compareTo(last) == 0 && tolerates.test(next.amount) && !collectWithAmountOf(next, wanted.deadline, fits, found) && vainLeft-- > 0) {
+next = next.amount < wanted.amount ? slots.lowerKey(next.firstWith(next.amount)) : slots.higherKey(next.lastOfItsAmount());
+}
+}
+}
+}
   }
 
   private boolean collectWithAmountOf(
@@ -318,14 +309,16 @@ final class TermsIndex {
   }
 
   /** Of those with these goods, the first with each pair of dates. */
-  private Stream<Key> firstOfEachDates(Key wanted) {
-    NavigableMap<Key, Integer> slots = slotsOf(wanted.pair);
-    return Stream.iterate(
-            slots.ceilingKey(wanted.at(Long.MIN_VALUE, 0, 0)),
-            first -> first != null && first.compareGoods(wanted) == 0,
-            first -> slots.higherKey(first.lastOfItsDates()))
-        .limit(MOST_DATES);
-  }
+  private List<Key> firstOfEachDates(Key wanted) {
+NavigableMap<Key, Integer> slots = slotsOf(wanted.pair);
+List<Key> firsts = new ArrayList<>();
+for (Key first = slots.ceilingKey(wanted.at(Long.MIN_VALUE, 0, 0));
+first != null && first.compareGoods(wanted) == 0 && firsts.size() < MOST_DATES;
+first = slots.higherKey(first.lastOfItsDates())) {
+firsts.add(first);
+}
+return firsts;
+}
 
   private void around(Key middle, int reach, Sieve sieve, List<Listing> found) {
     NavigableMap<Key, Integer> slots = slotsOf(middle.pair);

@@ -1,0 +1,54 @@
+package org.tidewater.ledger.matching;
+
+import java.util.function.IntConsumer;
+import org.tidewater.ledger.table.Index;
+import org.tidewater.ledger.table.Rows;
+import org.tidewater.ledger.table.Salt;
+
+/**
+ * Listings that have a common id, have sent no note, and are in no {@link TermsIndex} yet. Nearly
+ * every guess settles so. A search by id needs only the one with that id.
+ */
+final class Unfiled {
+  private final Salt salt;
+  private final Deferred all = new Deferred();
+
+  /** By pair and common id. */
+  private final Index byId = new Index();
+
+  Unfiled(Salt salt) {
+    this.salt = salt;
+  }
+
+  /** False if it must be filed now. Many with one id would crowd the index. */
+  boolean add(Listing listing) {
+    long digest = salt.of(listing.commonId(), listing.pair());
+    if (listing.state().hasHash()
+        || !listing.hasCommonId()
+        || byId.first(digest) != Index.END
+        || !all.add(listing)) {
+      return false;
+    }
+    byId.add(digest, listing.slot());
+    return true;
+  }
+
+  /** False if it was not here. */
+  boolean remove(Listing listing) {
+    boolean wasHere = all.remove(listing);
+    if (wasHere) {
+      byId.remove(salt.of(listing.commonId(), listing.pair()), listing.slot());
+    }
+    return wasHere;
+  }
+
+  /** The slot of the one with this id, or {@link Rows#NONE}. It is very seldom another's. */
+  int namesake(int pair, long commonId) {
+    return byId.guess(salt.of(commonId, pair));
+  }
+
+  /** As {@link Deferred#drain}. */
+  void drain(int pair, IntConsumer action) {
+    all.drain(pair, action);
+  }
+}
