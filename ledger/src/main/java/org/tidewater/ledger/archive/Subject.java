@@ -50,7 +50,7 @@ public record Subject(int kind, String owner, String text) {
         client.value(),
         order.amendment()
             + " "
-            + order.withUtcTimes().deadline().epochMillis()
+            + order.utcDeadline().epochMillis()
             + "\n"
             + reference.composed());
   }

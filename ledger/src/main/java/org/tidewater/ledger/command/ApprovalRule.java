@@ -82,9 +82,11 @@ public record ApprovalRule(
   }
 
   public boolean covers(Order order, Rulebook rulebook) {
-    if (!(order instanceof Order.Settle settle)) {
-      return moves;
-    } else if (moves && settle.scope().isInternal() && settle.gives() != null) {
+    if (!on) {
+return false;
+} else if (!(order instanceof Order.Settle settle)) {
+return moves;
+} else if (moves && settle.scope().isInternal() && settle.gives() != null) {
       return true;
     } else if (settle.kind() == Kind.TRANSFER) {
       return payments && settle.gives() != null;

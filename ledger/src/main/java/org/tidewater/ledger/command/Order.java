@@ -255,15 +255,14 @@ public sealed interface Order {
 
     /** With times that no calendar changes. Stored refusals and versions are known by these. */
     public Settle withUtcTimes() {
-      if (date instanceof SettlementDate.Moment time) {
-        return deferred(SettlementDate.decode(time.statedMillis(), time.offsetMinutes()), held)
-            .withDeadline(
-                until instanceof Until.EndOfDay
-                    ? BusinessCalendar.ALWAYS_OPEN.endOfDay(time)
-                    : dayOfItsEnd().asWritten(deadline()));
-      }
-      return withDeadline(dayOfItsEnd().asWritten(deadline()));
-    }
+Settle dated = date instanceof SettlementDate.Moment time ? deferred(SettlementDate.decode(time.statedMillis(), time.offsetMinutes()), held) : this;
+return dated.withDeadline(utcDeadline());
+}
+
+/** That of {@link #withUtcTimes}. */
+public Deadline utcDeadline() {
+return date instanceof SettlementDate.Moment time && until instanceof Until.EndOfDay ? BusinessCalendar.ALWAYS_OPEN.endOfDay(time) : dayOfItsEnd().asWritten(deadline());
+}
 
     /** Also the same before and after its ledger has added its route's level. */
     @Override

@@ -43,15 +43,9 @@ public record Phases(
     revocations.placeHolds(row);
 
     allocator.runTimer(row, row.phase() == Phase.ASKING);
-    if (rescaling.reviewBlocker(row) && row.isOpen() && !row.hasLock()) {
-      rescaling.advance(row);
-    }
-    if (row.isGuessing() && row.isOpen() && !row.hasLock()) {
-      naming.reviewGuess(row);
-    }
-    if (row.pairing() == Pairing.PAIRED && row.isOpen() && imposed(row) == Phase.ENDING) {
-      naming.awaitAnswer(row);
-    }
+    if (row.isOpen() && !row.hasLock()) {
+reviewTerms(row);
+}
     Phase next = imposed(row);
     do {
       enter(row, next);
@@ -59,7 +53,20 @@ public record Phases(
     } while (next != row.phase());
   }
 
-  public void resume(InstructionRow row) {
+  /** Its scale, its guess and its pairing. An attempt that has a lock keeps them all. */
+private void reviewTerms(InstructionRow row) {
+if (rescaling.reviewBlocker(row)) {
+rescaling.advance(row);
+}
+if (row.isGuessing()) {
+naming.reviewGuess(row);
+}
+if (row.pairing() == Pairing.PAIRED && imposed(row) == Phase.ENDING) {
+naming.awaitAnswer(row);
+}
+}
+
+public void resume(InstructionRow row) {
     if (row.isLooking()) {
       row.setBackoff(row.failures(), context.nowMillis());
     }
