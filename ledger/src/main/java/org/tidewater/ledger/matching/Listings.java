@@ -57,6 +57,7 @@ private final Sweep epochSweep = sweeps.newSweep();
 
   /** By the slot of each instruction here: that of its listing plus one, unless that is closed. */
 private int[] byParty = {};
+private @Nullable Consumer<Allegements.Stir> listener;
 
 private long lastNumber;
 
@@ -142,6 +143,7 @@ setTimer(listing);
 }
 if (listing.state() == State.ALLEGED) {
 allegedByNumber.put(listing.number(), listing.slot());
+stir(listing, true);
 }
   }
 
@@ -215,10 +217,22 @@ timers.clear(listing.slot());
 }
 if (listing.state() == State.ALLEGED) {
 allegedByNumber.remove(listing.number());
+stir(listing, false);
 }
   }
 
   /** No note names an open taker, except by the first word of its hash. */
+  void listen(@Nullable Consumer<Allegements.Stir> next) {
+    listener = next;
+  }
+
+  private void stir(Listing one, boolean comes) {
+    if (listener != null) {
+      listener.accept(
+          new Allegements.Stir(one.number(), one.pair(), one.terms(), one.listedMillis(), comes));
+    }
+  }
+
   static boolean isOpenTaker(Listing listing) {
     return listing.state() == State.OPEN && !listing.isIssuer();
   }

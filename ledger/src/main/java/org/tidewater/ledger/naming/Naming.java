@@ -317,6 +317,7 @@ public Mark markOf(int party, HashLock ticket) {
     InstructionRow row = table.at(party);
     boolean hasTheTerms = row.pairing() == Pairing.PAIRED;
     row.become(Pairing.MATCHED);
+    driver.changed(row);
     if (!hasTheTerms) {
       paired(party, hash, agreed);
     }
@@ -380,7 +381,9 @@ public Mark markOf(int party, HashLock ticket) {
 
   @Override
   public void counterpartyCancels(int party) {
-    table.at(party).noteCounterpartysCancel();
+    InstructionRow row = table.at(party);
+    row.noteCounterpartysCancel();
+    driver.changed(row);
   }
 
   @Override
