@@ -84,7 +84,8 @@ public record ApprovalRule(
   public boolean covers(Order order, Rulebook rulebook) {
     if (!on) {
 return false;
-} else if (!(order instanceof Order.Settle settle)) {
+}
+if (!(order instanceof Order.Settle settle)) {
 return moves;
 } else if (moves && settle.scope().isInternal() && settle.gives() != null) {
       return true;

@@ -50,8 +50,8 @@ public final class Feeds {
     /** With any near miss that its client may see. */
     @Nullable Instruction lookUp(ClientId client, Reference reference, Abridgement abridgement);
 
-    /** Has the instruction with this number {@linkplain #touch touched}, if it is open. */
-    void touch(long party);
+    /** Has the instruction in this slot {@linkplain #touch touched}. */
+void touch(int party);
 
     Allegements allegements();
   }

@@ -364,12 +364,9 @@ public final class Parties {
     }
 
     @Override
-    public void touch(long party) {
-      InstructionRow row = table.find(party);
-      if (row != null) {
-        Parties.this.touch(row);
-      }
-    }
+    public void touch(int party) {
+Parties.this.touch(table.at(party));
+}
 
     @Override
     public Allegements allegements() {
