@@ -39,7 +39,10 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /** Every client's finished instructions, which are its events. */
 public final class Archive {
-  private final Context context;
+  /** Half of a usual outcome. */
+private static final int BYTES_A_KEY = 96;
+
+private final Context context;
   private final ByteWriter scratch = new ByteWriter();
   private final Keys keys = new Keys();
   private final Clients clients = new Clients();
@@ -81,15 +84,15 @@ public final class Archive {
     keys.seed(entropy, context.nowMillis());
   }
 
-  /** Records an outcome as the client's next event. */
-  public void add(
+  /** Records an outcome as the client's next event, and returns its number. */
+public long add(
       ClientId id, Ending ending, @Nullable ResolvedLeg gives, @Nullable ResolvedLeg gets) {
     trails.include(gives);
     trails.include(gets);
-    add(id, ending);
+return add(id, ending);
   }
 
-  private void add(ClientId id, Ending ending) {
+  private long add(ClientId id, Ending ending) {
     Client client = clients.called(id);
     long nowMillis = context.nowMillis();
     long before = client.events.last();
@@ -110,6 +113,7 @@ public final class Archive {
     }
     events.add(client, event != before + 1, ending, page, nowMillis);
     added++;
+return event;
   }
 
   private void indexTrade(Outcomes outcomes, long digest, @Nullable HashLock used, long page) {
@@ -158,8 +162,7 @@ public final class Archive {
   /** Records a move, an issue or a redemption, and returns it as its client sees it. */
   public Instruction addDone(ClientId id, Reference reference, Order order) {
     trails.include(order);
-    add(id, Ending.local(reference, order, Status.SETTLED, scratch));
-    long event = clients.called(id).events.last();
+    long event = add(id, Ending.local(reference, order, Status.SETTLED, scratch));
     return new Instruction(
         reference, order, null, Status.SETTLED, false, 0, event, context.nowMillis(), null, null);
   }
@@ -189,7 +192,7 @@ public final class Archive {
 
   /** The same, for adding them. */
   public long touchNewest(Digests digests) {
-    long sum = recent.index().touchToAdd(digests);
+    long sum = recent.index().touchToAdd(digests) + recent.touch(BYTES_A_KEY * digests.size());
     digests.clear();
     return sum;
   }

@@ -136,7 +136,11 @@ final class Outcomes {
     return spans.weightAt(clock.surelyPassedMillis());
   }
 
-  PageIndex index() {
+  long touch(int bytes) {
+return tape.touch(bytes);
+}
+
+PageIndex index() {
     return index;
   }
 

@@ -80,7 +80,8 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
   private static final Field FUNDED = LAYOUT.word();
   private static final Field REFERENCE_DIGEST = LAYOUT.bits(32);
   private static final Field CODE = LAYOUT.bits(32);
-  private static final Field ARCHIVE_KEY = LAYOUT.word();
+  private static final Field EVENT = LAYOUT.sideWord();
+private static final Field ARCHIVE_KEY = LAYOUT.word();
 
   static final int WIDTH = LAYOUT.words();
 static final int SIDE_WIDTH = LAYOUT.sideWords();
@@ -490,7 +491,16 @@ return SIDE_WIDTH;
     }
   }
 
-  // Where it is filed.
+  /** Of the outcome of an internal one, which may come in the command that instructs it; or 0. */
+public long event() {
+return get(EVENT);
+}
+
+public void noteEvent(long event) {
+set(EVENT, event);
+}
+
+// Where it is filed.
 
   public long timerMillis() {
     return get(TIMER);

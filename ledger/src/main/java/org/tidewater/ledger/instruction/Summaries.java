@@ -16,18 +16,7 @@ public final class Summaries {
 
   /** How it ends, having booked these legs, if it will book no more. */
   public static Ending ending(InstructionRow row, long expiryMillis) {
-    boolean paid = row.isBooked(Direction.OUT);
-    boolean received = row.isBooked(Direction.IN);
-    boolean cancelling = row.course() == Course.CANCELLING;
-    Status status;
-    if (!paid && !received) {
-      status = cancelling ? Status.CANCELLED : row.predatesLoss() ? Status.LOST : Status.EXPIRED;
-    } else {
-      status =
-          paid == row.has(Direction.OUT) && received == row.has(Direction.IN)
-              ? Status.SETTLED
-              : Status.IRREGULAR;
-    }
+Status status = status(row);
     return new Ending(
         row.reference(),
         row.details().stored(),
@@ -45,7 +34,14 @@ public final class Summaries {
         row.takersDate());
   }
 
-  public static Milestones timeline(InstructionRow row, long expiryMillis) {
+  private static Status status(InstructionRow row) {
+if (row.hasBookedALeg()) {
+return row.lacksALeg() ? Status.IRREGULAR : Status.SETTLED;
+}
+return row.course() == Course.CANCELLING ? Status.CANCELLED : row.predatesLoss() ? Status.LOST : Status.EXPIRED;
+}
+
+public static Milestones timeline(InstructionRow row, long expiryMillis) {
     return new Milestones(
         row.firstInstructedMillis(),
         expiryMillis,

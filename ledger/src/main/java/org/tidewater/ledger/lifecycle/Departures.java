@@ -68,11 +68,14 @@ public record Departures(
         && !row.isShadowed()) {
       passTicketOn(row);
     }
-    archive.add(
+    long event = archive.add(
         row.client(),
         ending,
         row.has(Direction.OUT) ? row.stake(Direction.OUT, book) : null,
         row.has(Direction.IN) ? row.stake(Direction.IN, book) : null);
+if (row.scope().isInternal()) {
+row.noteEvent(event);
+}
   }
 
   /** Its reference no longer finds it, though its last record may be open still. */

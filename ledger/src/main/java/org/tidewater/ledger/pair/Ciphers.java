@@ -61,7 +61,7 @@ final class Ciphers {
   }
 
   Secret finish() {
-    return hasher.secretOf(input.view());
+    return hasher.secretOf(input.array(), input.size());
   }
 
   Address door(Secret key) {

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.pair;
 
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.stream.IntStream;
 import org.tidewater.protocol.value.Hasher;
@@ -70,6 +69,7 @@ final class Names {
   }
 
   private Secret digestOf(PartyName name) {
-    return hasher.secretOf(ByteBuffer.wrap(name.key().getBytes(StandardCharsets.UTF_8)));
+    byte[] key = name.key().getBytes(StandardCharsets.UTF_8);
+return hasher.secretOf(key, key.length);
   }
 }

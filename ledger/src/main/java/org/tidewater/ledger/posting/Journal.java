@@ -1,5 +1,6 @@
 package org.tidewater.ledger.posting;
 
+import org.tidewater.protocol.value.HashLock;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -31,7 +32,8 @@ import org.tidewater.protocol.wire.ByteWriter;
  * each command, so that a statement need not read from the beginning and old pages can go.
  */
 public final class Journal {
-  private static final int CARRIED_PER_COMMAND = 16;
+  private static final int USUAL_LINE_BYTES = 80;
+private static final int CARRIED_PER_COMMAND = 16;
   private static final int IDLE_CARRY_MILLIS = 1_000;
 
   /**
@@ -89,7 +91,17 @@ public final class Journal {
     noteChange();
   }
 
-  public void record(Action action) {
+  /** Only starts the loads of where so many more lines will go. */
+public long touchLines(int count) {
+return tape.touch(USUAL_LINE_BYTES * count);
+}
+
+/** The same for what a posting under this hash will read. */
+public long touch(HashLock hash) {
+return lines.touch(hash);
+}
+
+public void record(Action action) {
     lines.record(context.nowMillis(), action);
     noteChange();
   }

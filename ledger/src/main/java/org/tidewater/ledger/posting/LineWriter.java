@@ -116,7 +116,11 @@ final class LineWriter {
     append(line);
   }
 
-  private void writeTime(long nowMillis, ByteWriter line) {
+  long touch(HashLock hash) {
+return recent == null ? 0 : recent.touch(hash);
+}
+
+private void writeTime(long nowMillis, ByteWriter line) {
     if (nowMillis != timeMillis) {
       Compact.writeNumber(nowMillis - timeMillis, line);
       timeMillis = nowMillis;

@@ -24,7 +24,12 @@ final class RecentProofs {
     return hashes.has(LineFormat.slotOf(hash), hash);
   }
 
-  void add(HashLock hash) {
+  long touch(HashLock hash) {
+int slot = LineFormat.slotOf(hash);
+return hashes.touch(slot) + references[REFERENCE_BYTES * slot] + checksums[slot];
+}
+
+void add(HashLock hash) {
     int slot = LineFormat.slotOf(hash);
     hashes.set(slot, hash);
     references[REFERENCE_BYTES * slot] = 0;

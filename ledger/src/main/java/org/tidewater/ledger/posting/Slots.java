@@ -28,7 +28,11 @@ final class Slots {
     return words[verified(slot) + word];
   }
 
-  private int verified(int slot) {
+  long touch(int slot) {
+return words[WIDTH * slot] + words[WIDTH * slot + CHECKSUM];
+}
+
+private int verified(int slot) {
     int at = WIDTH * slot;
     Damage.check(
         words[at] + words[at + 1] + words[at + 2] + words[at + 3] == words[at + CHECKSUM],

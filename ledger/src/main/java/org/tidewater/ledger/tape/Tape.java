@@ -1,6 +1,6 @@
 package org.tidewater.ledger.tape;
 
-import java.nio.ByteBuffer;
+import org.tidewater.ledger.table.Rows;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.tidewater.ledger.table.CheckedNumber;
@@ -49,10 +49,8 @@ public final class Tape {
 
   /** Returns the page on which the record starts. */
   public long append(ByteWriter record) {
-    long page = append(record.array(), 0, record.size());
-    checkAll();
-    return page;
-  }
+return appendInParts(record.array(), record.size());
+}
 
   /**
    * Gives a writer for the next record, which is to be passed to {@link #finish} before anything
@@ -74,7 +72,7 @@ public final class Tape {
     int at = Page.HEADER_BYTES + used;
     // Most records have a length of one byte, and leave room on the page as it is.
     if (size > Byte.MAX_VALUE || at + 1 + size + Integer.BYTES >= tail.length) {
-      return appendInParts(Arrays.copyOfRange(bytes, from, from + size));
+      return appendInParts(Arrays.copyOfRange(bytes, from, from + size), size);
     }
     noteRecord();
     tail[at] = (byte) size;
@@ -86,19 +84,29 @@ public final class Tape {
     return tailPage;
   }
 
-  private long appendInParts(byte[] record) {
-    checkAll();
-    length.clear();
-    Compact.writeNumber(record.length, length);
-    if (pageFor(record.length) != tailPage) {
-      put(ByteBuffer.allocate(payloadBytes - used));
-    }
-    long page = tailPage;
-    noteRecord();
-    put(length.view());
-    put(ByteBuffer.wrap(record));
-    return page;
-  }
+  private long appendInParts(byte[] record, int size) {
+checkAll();
+length.clear();
+Compact.writeNumber(size, length);
+if (pageFor(size) != tailPage) {
+put(new byte[payloadBytes - used], payloadBytes - used);
+}
+long page = tailPage;
+noteRecord();
+put(length.array(), length.size());
+put(record, size);
+return page;
+}
+
+/** Only starts the loads of where so many more bytes will go. */
+public long touch(int bytes) {
+long sum = 0;
+int end = Math.min(tail.length, Page.HEADER_BYTES + used + bytes);
+for (int at = Page.HEADER_BYTES + used; at < end; at += Rows.WORDS_A_LINE * Long.BYTES) {
+sum += tail[at];
+}
+return sum;
+}
 
   /**
    * Puts what has been appended under the checksum. To read each record just after writing it would
@@ -119,15 +127,16 @@ public final class Tape {
     return used > 0 && lengthBytes + size > payloadBytes - used ? tailPage + 1 : tailPage;
   }
 
-  private void put(ByteBuffer bytes) {
-    while (bytes.hasRemaining()) {
-      int count = Math.min(bytes.remaining(), payloadBytes - used);
+  private void put(byte[] bytes, int size) {
+for (int from = 0; from < size; ) {
+int count = Math.min(size - from, payloadBytes - used);
       int needed = Page.HEADER_BYTES + used + count + Integer.BYTES;
       if (needed > tail.length) {
         tail = Arrays.copyOf(tail, Math.min(pageBytes, needed * 2));
       }
-      bytes.get(tail, Page.HEADER_BYTES + used, count);
-      tailChecksum.update(tail, Page.HEADER_BYTES + used, count);
+      System.arraycopy(bytes, from, tail, Page.HEADER_BYTES + used, count);
+tailChecksum.update(bytes, from, count);
+from += count;
       used += count;
       if (used == payloadBytes) {
         Page.seal(verifiedTail());

@@ -87,6 +87,7 @@ public final class Parties {
   private final Context context;
   private final Book book;
   private final Archive archive;
+private final Journal journal;
   private final Credentials credentials;
   private final Parents parents;
   private final InstructionTable table;
@@ -130,6 +131,7 @@ public final class Parties {
     this.context = context;
     this.book = book;
     this.archive = archive;
+this.journal = journal;
     credentials = new Credentials(context, this::hasInstructed);
     Oversight oversight =
         new Oversight(context, journal, credentials, this::isSoAlready, this::reception);
@@ -415,7 +417,7 @@ Parties.this.touch(table.at(party));
   }
 
   public PartyLookahead lookahead(HoldingLookahead holdings, int most) {
-    return new PartyLookahead(table, timers, naming.matching(), archive, holdings, context, allocator, most);
+    return new PartyLookahead(table, timers, naming.matching(), archive, journal, holdings, context, allocator, most);
   }
 
   /** Brings the book's expected and promised figures up to date, for a read. */

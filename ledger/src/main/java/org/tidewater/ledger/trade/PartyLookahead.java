@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.matching.Matching;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
@@ -27,6 +28,7 @@ public final class PartyLookahead implements RecordLookahead.Owners {
   private final InstructionTimers timers;
   private final Matching matching;
 private final Archive archive;
+private final Journal journal;
   private final HoldingLookahead holdings;
   private final RecentCredits recentCredits;
   private final int[] slots;
@@ -42,8 +44,7 @@ private final Archive archive;
 
   PartyLookahead(
       InstructionTable table,
-      InstructionTimers timers, Matching matching, Archive archive,
-      HoldingLookahead holdings,
+      InstructionTimers timers, Matching matching, Archive archive, Journal journal, HoldingLookahead holdings,
       Context context,
       Allocator allocator,
       int most) {
@@ -51,6 +52,7 @@ private final Archive archive;
     this.timers = timers;
     this.matching = matching;
 this.archive = archive;
+this.journal = journal;
     this.holdings = holdings;
     recentCredits = context.recentCredits();
     slots = new int[most];
@@ -113,10 +115,13 @@ this.archive = archive;
     }
     long seen = 0;
 int ending = 0;
+int posting = 0;
     for (int i = 0; i < size; i++) {
       InstructionRow row = table.at(slots[i]);
       noteHolding(row, postings[i]);
       if (postings[i] != null) {
+posting++;
+sum += journal.touch(row.hash());
         // A bit that another party set costs only a needless load.
         if (row.isBooked(Direction.IN)
             || row.isBooked(Direction.OUT)
@@ -128,7 +133,7 @@ slots[ending++] = row.slot();
       }
     }
     size = ending;
-return sum + recentCredits.touchKeys(credited);
+return sum + recentCredits.touchKeys(credited) + journal.touchLines(posting);
   }
 
   private void noteHolding(InstructionRow row, @Nullable Direction posting) {

@@ -29,14 +29,15 @@ public final class Hasher {
     return HashLock.at(buffer.array(), BLOCK_BYTES);
   }
 
-  /** The hash of all that remains of these bytes. */
-  public Secret secretOf(ByteBuffer bytes) {
-    sha256.update(bytes);
-    finish();
-    return new Secret(word(0), word(1), word(2), word(3));
-  }
+  
 
-  public long firstWordOfHash(byte[] bytes) {
+  /** The hash of an array's first bytes. */
+public Secret secretOf(byte[] bytes, int length) {
+digest(bytes, length);
+return new Secret(word(0), word(1), word(2), word(3));
+}
+
+public long firstWordOfHash(byte[] bytes) {
     digest(bytes, bytes.length);
     return word(0);
   }
