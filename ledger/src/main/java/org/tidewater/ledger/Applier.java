@@ -17,6 +17,7 @@ import org.tidewater.protocol.message.MessageView;
 final class Applier {
 
   private final Parts parts;
+private final Lookahead lookahead;
 
   @SuppressWarnings("UnusedVariable") // See Inputs.loaded.
   private long loaded;
@@ -25,13 +26,14 @@ final class Applier {
 
   Applier(Parts parts) {
     this.parts = parts;
+this.lookahead = new Lookahead(parts, Inputs.STRETCH);
   }
 
   List<Result> applyAll(long timeMillis, List<Command> commands) {
     parts.context.renewErrands();
     parts.context.memory().measureAnew();
     long visits = parts.book.visits();
-    Inputs inputs = new Inputs(timeMillis, commands, parts);
+    Inputs inputs = new Inputs(timeMillis, commands, parts, lookahead);
     List<Result> results = new ArrayList<>(commands.size());
     int first = 0;
     for (Command command : commands) {

@@ -18,7 +18,7 @@ import org.tidewater.protocol.message.MessageView;
  */
 final class Inputs {
   /** What so many inputs touch still fits in a core's own cache. */
-  private static final int STRETCH = 96;
+  static final int STRETCH = 96;
 
   /** With fewer inputs than this, there is too little to overlap. */
   private static final int FEWEST_AHEAD = 4;
@@ -41,8 +41,8 @@ final class Inputs {
 
   private long loaded;
 
-  Inputs(long timeMillis, List<Command> commands, Parts parts) {
-    int count = 0;
+  Inputs(long timeMillis, List<Command> commands, Parts parts, Lookahead lookahead) {
+int count = 0;
     for (Command command : commands) {
       count += countIn(command);
       // Finding a link is a chain of cache misses, which overlap here.
@@ -53,7 +53,10 @@ final class Inputs {
     this.commands = commands.iterator();
     this.messages = new Message[Math.min(count, STRETCH)];
     this.relayed = new MessageView[messages.length];
-    this.ahead = count < FEWEST_AHEAD ? null : new Lookahead(timeMillis, parts, messages.length);
+    this.ahead = count < FEWEST_AHEAD ? null : lookahead;
+if (ahead != null) {
+ahead.begin(timeMillis, messages.length);
+}
   }
 
   static int countIn(Command command) {

@@ -26,39 +26,36 @@ import org.tidewater.protocol.value.Tree;
  * journal/flat-ledger.md.
  */
 final class Lookahead {
-  private final long nowMillis;
+  private final Trees trees;
   private final Context context;
-  private final @Nullable VenueLookahead venue;
+  
   private final @Nullable RecordLookahead securities;
   private final @Nullable RecordLookahead cash;
   private final @Nullable PartyLookahead parties;
   private final HoldingLookahead holdings;
   private final Archive archive;
   private final int mostInputs;
+private long nowMillis;
+private @Nullable VenueLookahead venue;
 
-  /** The keys of moves. Most entries have none. */
+  /** The keys of moves. Many ledgers have none. */
   private @Nullable Digests moves;
 
   private final @Nullable BoxLookahead boxes;
 
-  Lookahead(long timeMillis, Parts parts, int mostInputs) {
+  Lookahead(Parts parts, int mostInputs) {
+trees = parts.trees;
     context = parts.context;
     archive = parts.archive;
     this.mostInputs = mostInputs;
-    nowMillis = Math.max(timeMillis, context.nowMillis());
+    
     Role role = context.config().role();
     boolean isRoot = role.isRoot();
     // An input names one record in each tree, and at a root both ends of a lock.
     int most = isRoot ? 2 * mostInputs : mostInputs;
     holdings = parts.book.lookahead(most);
     boxes = role.isIn(Tree.CASH) ? null : parts.counterparties.mailbox().lookahead(mostInputs);
-    venue =
-        isRoot
-            ? parts
-                .trees
-                .venue(role.isIn(Tree.CASH) ? Tree.CASH : Tree.SECURITIES)
-                .lookahead(holdings, mostInputs)
-            : null;
+    
     securities =
         role.isIn(Tree.SECURITIES) && !isRoot
             ? parts.trees.relay(Tree.SECURITIES).lookahead(holdings, most)
@@ -70,12 +67,21 @@ final class Lookahead {
     parties = role == Role.INSTITUTION ? parts.parties.lookahead(holdings, most) : null;
   }
 
-  /** Loads all that has been noted, and sums it. Each paragraph waits only for the one before. */
+  /** Before an entry whose stretches have so many inputs. A rebuild may have replaced the venue. */
+void begin(long timeMillis, int inputs) {
+nowMillis = Math.max(timeMillis, context.nowMillis());
+Role role = context.config().role();
+if (role.isRoot()) {
+venue = trees.venue(role.isIn(Tree.CASH) ? Tree.CASH : Tree.SECURITIES).lookahead(holdings, inputs);
+}
+}
+
+/** Loads all that has been noted, and sums it. Each paragraph waits only for the one before. */
   long load() {
     long sum = securities == null ? 0 : securities.loadKeys();
     sum += cash == null ? 0 : cash.loadKeys();
     sum += parties == null ? 0 : parties.loadKeys();
-    sum += moves == null ? 0 : archive.touchAll(moves);
+    sum += moves == null || moves.size() == 0 ? 0 : archive.touchAll(moves);
     sum += holdings.loadKeys();
 
     sum += securities == null ? 0 : securities.loadRows();

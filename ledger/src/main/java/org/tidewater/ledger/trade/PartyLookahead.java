@@ -2,7 +2,6 @@ package org.tidewater.ledger.trade;
 
 import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.matching.Matching;
-import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.attempt.AttemptRow.Giving;
 import org.tidewater.ledger.book.HoldingLookahead;
@@ -33,8 +32,10 @@ private final Journal journal;
   private final RecentCredits recentCredits;
   private final int[] slots;
 
-  /** The leg that each will book, if any. */
-  private final @Nullable Direction[] postings;
+  /** Whether each will book a leg, and whether that is the one which it receives. */
+private final boolean[] posts;
+
+private final boolean[] receives;
 
   private final Digests references;
   private final Digests hashes;
@@ -56,7 +57,8 @@ this.journal = journal;
     this.holdings = holdings;
     recentCredits = context.recentCredits();
     slots = new int[most];
-    postings = new Direction[most];
+    posts = new boolean[most];
+receives = new boolean[most];
     references = new Digests(most);
     hashes = new Digests(most);
     archived = new Digests(2 * most);
@@ -66,13 +68,15 @@ this.journal = journal;
 
   @Override
   public void told(int slot) {
-    postings[size] = null;
+    posts[size] = false;
+receives[size] = false;
     slots[size++] = slot;
   }
 
   @Override
   public void posted(int slot, Direction direction) {
-    postings[size] = direction;
+    posts[size] = true;
+receives[size] = direction == Direction.IN;
     slots[size++] = slot;
   }
 
@@ -111,15 +115,15 @@ this.journal = journal;
       sum += table.rows().touch(slots[i]) + timers.touch(slots[i]);
     }
     for (int i = 0; i < size; i++) {
-      sum += postings[i] == null ? 0 : table.rows().attached(slots[i]).touch();
+      sum += posts[i] ? table.rows().attached(slots[i]).touch() : 0;
     }
     long seen = 0;
 int ending = 0;
 int posting = 0;
     for (int i = 0; i < size; i++) {
       InstructionRow row = table.at(slots[i]);
-      noteHolding(row, postings[i]);
-      if (postings[i] != null) {
+      noteHolding(row, receives[i] ? Direction.IN : Direction.OUT, posts[i]);
+if (posts[i]) {
 posting++;
 sum += journal.touch(row.hash());
         // A bit that another party set costs only a needless load.
@@ -136,15 +140,14 @@ slots[ending++] = row.slot();
 return sum + recentCredits.touchKeys(credited) + journal.touchLines(posting);
   }
 
-  private void noteHolding(InstructionRow row, @Nullable Direction posting) {
-    Direction leg = posting != null ? posting : Direction.OUT;
-    if (row.has(leg) && (posting != null || row.giving() == Giving.OPEN)) {
-      holdings.note(row.firstAccount(leg), row.asset(leg), posting != Direction.OUT);
-    }
-    if (posting == Direction.IN) {
-      credited.add(recentCredits.digestOf(row.asset(leg)));
-    }
-  }
+  private void noteHolding(InstructionRow row, Direction leg, boolean isPosted) {
+if (row.has(leg) && (isPosted || row.giving() == Giving.OPEN)) {
+holdings.note(row.firstAccount(leg), row.asset(leg), !isPosted || leg == Direction.IN);
+}
+if (leg == Direction.IN) {
+credited.add(recentCredits.digestOf(row.asset(leg)));
+}
+}
 
   /** For those that will book their last leg. It forgets them all. */
   public long loadEndings() {
