@@ -133,9 +133,12 @@ this.lookahead = new Lookahead(parts, Inputs.STRETCH);
     if (position == 0) {
       parts.context.levels().noteFirstUse();
     }
-    for (int i = count - link.accept(delivery.firstPosition(), count); i < count; i++) {
-      parts.context.setMessagePosition(++position);
+    int fresh = link.accept(delivery.firstPosition(), count);
+    if (fresh > 0) {
       parts.rebuild.noteHeard(link);
+    }
+    for (int i = count - fresh; i < count; i++) {
+      parts.context.setMessagePosition(++position);
       MessageView relayed = inputs.relayed(first + i);
       if (relayed != null) {
         parts.trees.receive(link, relayed);
