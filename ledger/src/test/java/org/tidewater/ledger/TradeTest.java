@@ -239,6 +239,7 @@ class TradeTest {
 
   @Test
 void theAnswerToATradeThatSettlesAtOnceIsWhatALookUpGives() {
+net.fund("alpha", EURO, 300);
 Ticket ticket = net.sell("alpha", 7, 300, Scope.internal(0)).ticket();
 Handle buyer = net.instruct("alpha", TestNetwork.answer(ticket, Scope.internal(0), 0));
 
