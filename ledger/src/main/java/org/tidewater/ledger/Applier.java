@@ -17,7 +17,7 @@ import org.tidewater.protocol.message.MessageView;
 final class Applier {
 
   private final Parts parts;
-private final Lookahead lookahead;
+  private final Lookahead lookahead;
 
   @SuppressWarnings("UnusedVariable") // See Inputs.loaded.
   private long loaded;
@@ -26,7 +26,7 @@ private final Lookahead lookahead;
 
   Applier(Parts parts) {
     this.parts = parts;
-this.lookahead = new Lookahead(parts, Inputs.STRETCH);
+    this.lookahead = new Lookahead(parts, Inputs.STRETCH);
   }
 
   List<Result> applyAll(long timeMillis, List<Command> commands) {

@@ -42,7 +42,7 @@ final class Inputs {
   private long loaded;
 
   Inputs(long timeMillis, List<Command> commands, Parts parts, Lookahead lookahead) {
-int count = 0;
+    int count = 0;
     for (Command command : commands) {
       count += countIn(command);
       // Finding a link is a chain of cache misses, which overlap here.
@@ -54,9 +54,9 @@ int count = 0;
     this.messages = new Message[Math.min(count, STRETCH)];
     this.relayed = new MessageView[messages.length];
     this.ahead = count < FEWEST_AHEAD ? null : lookahead;
-if (ahead != null) {
-ahead.begin(timeMillis, messages.length);
-}
+    if (ahead != null) {
+      ahead.begin(timeMillis, messages.length);
+    }
   }
 
   static int countIn(Command command) {

@@ -28,15 +28,15 @@ import org.tidewater.protocol.value.Tree;
 final class Lookahead {
   private final Trees trees;
   private final Context context;
-  
+
   private final @Nullable RecordLookahead securities;
   private final @Nullable RecordLookahead cash;
   private final @Nullable PartyLookahead parties;
   private final HoldingLookahead holdings;
   private final Archive archive;
   private final int mostInputs;
-private long nowMillis;
-private @Nullable VenueLookahead venue;
+  private long nowMillis;
+  private @Nullable VenueLookahead venue;
 
   /** The keys of moves. Many ledgers have none. */
   private @Nullable Digests moves;
@@ -44,18 +44,18 @@ private @Nullable VenueLookahead venue;
   private final @Nullable BoxLookahead boxes;
 
   Lookahead(Parts parts, int mostInputs) {
-trees = parts.trees;
+    trees = parts.trees;
     context = parts.context;
     archive = parts.archive;
     this.mostInputs = mostInputs;
-    
+
     Role role = context.config().role();
     boolean isRoot = role.isRoot();
     // An input names one record in each tree, and at a root both ends of a lock.
     int most = isRoot ? 2 * mostInputs : mostInputs;
     holdings = parts.book.lookahead(most);
     boxes = role.isIn(Tree.CASH) ? null : parts.counterparties.mailbox().lookahead(mostInputs);
-    
+
     securities =
         role.isIn(Tree.SECURITIES) && !isRoot
             ? parts.trees.relay(Tree.SECURITIES).lookahead(holdings, most)
@@ -68,15 +68,18 @@ trees = parts.trees;
   }
 
   /** Before an entry whose stretches have so many inputs. A rebuild may have replaced the venue. */
-void begin(long timeMillis, int inputs) {
-nowMillis = Math.max(timeMillis, context.nowMillis());
-Role role = context.config().role();
-if (role.isRoot()) {
-venue = trees.venue(role.isIn(Tree.CASH) ? Tree.CASH : Tree.SECURITIES).lookahead(holdings, inputs);
-}
-}
+  void begin(long timeMillis, int inputs) {
+    nowMillis = Math.max(timeMillis, context.nowMillis());
+    Role role = context.config().role();
+    if (role.isRoot()) {
+      venue =
+          trees
+              .venue(role.isIn(Tree.CASH) ? Tree.CASH : Tree.SECURITIES)
+              .lookahead(holdings, inputs);
+    }
+  }
 
-/** Loads all that has been noted, and sums it. Each paragraph waits only for the one before. */
+  /** Loads all that has been noted, and sums it. Each paragraph waits only for the one before. */
   long load() {
     long sum = securities == null ? 0 : securities.loadKeys();
     sum += cash == null ? 0 : cash.loadKeys();

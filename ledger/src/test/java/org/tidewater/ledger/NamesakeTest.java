@@ -100,21 +100,21 @@ class NamesakeTest extends NamedDesks {
   }
 
   /** A read files guesses at one replica only. */
-@Test
-void aReadSeesAGuessThatNothingHasSearchedForAndChangesNothing() {
-purchase().id("theirs").send();
-net.pass(6_000);
-sale().id("ours").send();
-net.restoreTwin("alpha");
+  @Test
+  void aReadSeesAGuessThatNothingHasSearchedForAndChangesNothing() {
+    purchase().id("theirs").send();
+    net.pass(6_000);
+    sale().id("ours").send();
+    net.restoreTwin("alpha");
 
-assertThat(allegements("alpha")).singleElement().matches(Allegement::resemblesOwn);
+    assertThat(allegements("alpha")).singleElement().matches(Allegement::resemblesOwn);
 
-assertThat(net.withTwin("alpha").stream().map(Ledger::usedBytes).distinct()).hasSize(1);
-net.pass(6_000);
-net.restoreTwin("alpha");
-}
+    assertThat(net.withTwin("alpha").stream().map(Ledger::usedBytes).distinct()).hasSize(1);
+    net.pass(6_000);
+    net.restoreTwin("alpha");
+  }
 
-/** Decoding every guess for each acceptance would allocate megabytes. */
+  /** Decoding every guess for each acceptance would allocate megabytes. */
   @Test
   void anAcceptanceDoesNotReadEveryGuess() {
     IntStream.range(0, 50).forEach(n -> purchase().shares(1).cents(1_000L * (n + 1)).send());

@@ -238,17 +238,17 @@ class TradeTest {
   }
 
   @Test
-void theAnswerToATradeThatSettlesAtOnceIsWhatALookUpGives() {
-net.fund("alpha", EURO, 300);
-Ticket ticket = net.sell("alpha", 7, 300, Scope.internal(0)).ticket();
-Handle buyer = net.instruct("alpha", TestNetwork.answer(ticket, Scope.internal(0), 0));
+  void theAnswerToATradeThatSettlesAtOnceIsWhatALookUpGives() {
+    net.fund("alpha", EURO, 300);
+    Ticket ticket = net.sell("alpha", 7, 300, Scope.internal(0)).ticket();
+    Handle buyer = net.instruct("alpha", TestNetwork.answer(ticket, Scope.internal(0), 0));
 
-assertThat(buyer.first.status()).isEqualTo(Status.SETTLED);
-assertThat(buyer.first).isEqualTo(buyer.now());
-}
+    assertThat(buyer.first.status()).isEqualTo(Status.SETTLED);
+    assertThat(buyer.first).isEqualTo(buyer.now());
+  }
 
-@Test
-void aFundsReadDuringAnInternalTradeSendsNoSyncOutsideEvenIfItsOwnerIsBusy() {
+  @Test
+  void aFundsReadDuringAnInternalTradeSendsNoSyncOutsideEvenIfItsOwnerIsBusy() {
     Ledger owner = net.ledgers.get("alpha");
     net.fund("fund1", SHARE, 5);
     net.sell("alpha", 1, 1);

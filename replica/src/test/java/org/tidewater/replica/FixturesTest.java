@@ -18,12 +18,12 @@ class FixturesTest {
         .hasAtLeastOneElementOfType(Allocator.class)
         .hasAtLeastOneElementOfType(Relay.class)
         .hasSizeLessThan(1_400);
-}
+  }
 
-@Test
-void itMeetsEachPartAtWhichItIsToStop() {
-assertThat(Fixtures.of(new Ledger(Rig.ledger(Rig.SELLER))))
-.map(part -> part.getClass().getSimpleName())
-.containsAll(Fixtures.SELDOM_USED);
-}
+  @Test
+  void itMeetsEachPartAtWhichItIsToStop() {
+    assertThat(Fixtures.of(new Ledger(Rig.ledger(Rig.SELLER))))
+        .map(part -> part.getClass().getSimpleName())
+        .containsAll(Fixtures.SELDOM_USED);
+  }
 }

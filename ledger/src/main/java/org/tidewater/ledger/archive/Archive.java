@@ -40,9 +40,9 @@ import org.tidewater.protocol.wire.ByteWriter;
 /** Every client's finished instructions, which are its events. */
 public final class Archive {
   /** Half of a usual outcome. */
-private static final int BYTES_A_KEY = 96;
+  private static final int BYTES_A_KEY = 96;
 
-private final Context context;
+  private final Context context;
   private final ByteWriter scratch = new ByteWriter();
   private final Keys keys = new Keys();
   private final Clients clients = new Clients();
@@ -85,11 +85,11 @@ private final Context context;
   }
 
   /** Records an outcome as the client's next event, and returns its number. */
-public long add(
+  public long add(
       ClientId id, Ending ending, @Nullable ResolvedLeg gives, @Nullable ResolvedLeg gets) {
     trails.include(gives);
     trails.include(gets);
-return add(id, ending);
+    return add(id, ending);
   }
 
   private long add(ClientId id, Ending ending) {
@@ -113,7 +113,7 @@ return add(id, ending);
     }
     events.add(client, event != before + 1, ending, page, nowMillis);
     added++;
-return event;
+    return event;
   }
 
   private void indexTrade(Outcomes outcomes, long digest, @Nullable HashLock used, long page) {

@@ -137,10 +137,10 @@ final class Outcomes {
   }
 
   long touch(int bytes) {
-return tape.touch(bytes);
-}
+    return tape.touch(bytes);
+  }
 
-PageIndex index() {
+  PageIndex index() {
     return index;
   }
 

@@ -48,11 +48,7 @@ public record Subject(int kind, String owner, String text) {
     return new Subject(
         21,
         client.value(),
-        order.amendment()
-            + " "
-            + order.utcDeadline().epochMillis()
-            + "\n"
-            + reference.composed());
+        order.amendment() + " " + order.utcDeadline().epochMillis() + "\n" + reference.composed());
   }
 
   /** One client's controls of another's instruction. */

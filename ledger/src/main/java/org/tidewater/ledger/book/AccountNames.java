@@ -153,13 +153,13 @@ final class AccountNames {
   }
 
   /** A record that spells the very name needs no check for damage. */
-boolean is(int account, AccountPath path) {
-boolean isSame = isAt((int) rows.get(account, AccountRows.NAME), path.value());
-if (!isSame) {
-var _ = addressOf(account);
-}
-return isSame;
-}
+  boolean is(int account, AccountPath path) {
+    boolean isSame = isAt((int) rows.get(account, AccountRows.NAME), path.value());
+    if (!isSame) {
+      var _ = addressOf(account);
+    }
+    return isSame;
+  }
 
   /** Whether the path lies under this account. */
   boolean isAbove(int account, AccountPath path) {

@@ -62,11 +62,7 @@ public final class Days {
 
   /** {@code isBound} tells, by its slot, whether matching has tied an instruction to another. */
   public Days(
-      Context context,
-      Book book,
-      Journal journal,
-      InstructionTimers timers,
-      IntPredicate isBound) {
+      Context context, Book book, Journal journal, InstructionTimers timers, IntPredicate isBound) {
     this.context = context;
     this.book = book;
     this.journal = journal;

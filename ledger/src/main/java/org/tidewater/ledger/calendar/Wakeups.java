@@ -1,9 +1,9 @@
 package org.tidewater.ledger.calendar;
 
-import org.tidewater.ledger.context.Sweeps;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
+import org.tidewater.ledger.context.Sweeps;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.InstructionTable;
 import org.tidewater.ledger.instruction.InstructionTimers;

@@ -83,11 +83,11 @@ public record ApprovalRule(
 
   public boolean covers(Order order, Rulebook rulebook) {
     if (!on) {
-return false;
-}
-if (!(order instanceof Order.Settle settle)) {
-return moves;
-} else if (moves && settle.scope().isInternal() && settle.gives() != null) {
+      return false;
+    }
+    if (!(order instanceof Order.Settle settle)) {
+      return moves;
+    } else if (moves && settle.scope().isInternal() && settle.gives() != null) {
       return true;
     } else if (settle.kind() == Kind.TRANSFER) {
       return payments && settle.gives() != null;

@@ -255,14 +255,19 @@ public sealed interface Order {
 
     /** With times that no calendar changes. Stored refusals and versions are known by these. */
     public Settle withUtcTimes() {
-Settle dated = date instanceof SettlementDate.Moment time ? deferred(SettlementDate.decode(time.statedMillis(), time.offsetMinutes()), held) : this;
-return dated.withDeadline(utcDeadline());
-}
+      Settle dated =
+          date instanceof SettlementDate.Moment time
+              ? deferred(SettlementDate.decode(time.statedMillis(), time.offsetMinutes()), held)
+              : this;
+      return dated.withDeadline(utcDeadline());
+    }
 
-/** That of {@link #withUtcTimes}. */
-public Deadline utcDeadline() {
-return date instanceof SettlementDate.Moment time && until instanceof Until.EndOfDay ? BusinessCalendar.ALWAYS_OPEN.endOfDay(time) : dayOfItsEnd().asWritten(deadline());
-}
+    /** That of {@link #withUtcTimes}. */
+    public Deadline utcDeadline() {
+      return date instanceof SettlementDate.Moment time && until instanceof Until.EndOfDay
+          ? BusinessCalendar.ALWAYS_OPEN.endOfDay(time)
+          : dayOfItsEnd().asWritten(deadline());
+    }
 
     /** Also the same before and after its ledger has added its route's level. */
     @Override

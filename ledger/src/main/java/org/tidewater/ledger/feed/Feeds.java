@@ -51,7 +51,7 @@ public final class Feeds {
     @Nullable Instruction lookUp(ClientId client, Reference reference, Abridgement abridgement);
 
     /** Has the instruction in this slot {@linkplain #touch touched}. */
-void touch(int party);
+    void touch(int party);
 
     Allegements allegements();
   }

@@ -81,10 +81,10 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
   private static final Field REFERENCE_DIGEST = LAYOUT.bits(32);
   private static final Field CODE = LAYOUT.bits(32);
   private static final Field EVENT = LAYOUT.sideWord();
-private static final Field ARCHIVE_KEY = LAYOUT.word();
+  private static final Field ARCHIVE_KEY = LAYOUT.word();
 
   static final int WIDTH = LAYOUT.words();
-static final int SIDE_WIDTH = LAYOUT.sideWords();
+  static final int SIDE_WIDTH = LAYOUT.sideWords();
 
   private final Rows<Details> rows;
 
@@ -93,13 +93,13 @@ static final int SIDE_WIDTH = LAYOUT.sideWords();
 
   public InstructionRow(Rows<Details> rows, int slot) {
     super(rows, slot, WIDTH, SIDE_WIDTH);
-this.rows = rows;
-}
+    this.rows = rows;
+  }
 
-@Override
-protected int sideWords() {
-return SIDE_WIDTH;
-}
+  @Override
+  protected int sideWords() {
+    return SIDE_WIDTH;
+  }
 
   // What it was instructed to do.
 
@@ -492,15 +492,15 @@ return SIDE_WIDTH;
   }
 
   /** Of the outcome of an internal one, which may come in the command that instructs it; or 0. */
-public long event() {
-return get(EVENT);
-}
+  public long event() {
+    return get(EVENT);
+  }
 
-public void noteEvent(long event) {
-set(EVENT, event);
-}
+  public void noteEvent(long event) {
+    set(EVENT, event);
+  }
 
-// Where it is filed.
+  // Where it is filed.
 
   public long timerMillis() {
     return get(TIMER);

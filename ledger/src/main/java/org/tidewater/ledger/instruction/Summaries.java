@@ -8,7 +8,6 @@ import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.instruction.InstructionRow.Course;
-import org.tidewater.protocol.value.Direction;
 
 /** What clients, the archive and snapshots are told of a row. */
 public final class Summaries {
@@ -16,7 +15,7 @@ public final class Summaries {
 
   /** How it ends, having booked these legs, if it will book no more. */
   public static Ending ending(InstructionRow row, long expiryMillis) {
-Status status = status(row);
+    Status status = status(row);
     return new Ending(
         row.reference(),
         row.details().stored(),
@@ -35,13 +34,15 @@ Status status = status(row);
   }
 
   private static Status status(InstructionRow row) {
-if (row.hasBookedALeg()) {
-return row.lacksALeg() ? Status.IRREGULAR : Status.SETTLED;
-}
-return row.course() == Course.CANCELLING ? Status.CANCELLED : row.predatesLoss() ? Status.LOST : Status.EXPIRED;
-}
+    if (row.hasBookedALeg()) {
+      return row.lacksALeg() ? Status.IRREGULAR : Status.SETTLED;
+    }
+    return row.course() == Course.CANCELLING
+        ? Status.CANCELLED
+        : row.predatesLoss() ? Status.LOST : Status.EXPIRED;
+  }
 
-public static Milestones timeline(InstructionRow row, long expiryMillis) {
+  public static Milestones timeline(InstructionRow row, long expiryMillis) {
     return new Milestones(
         row.firstInstructedMillis(),
         expiryMillis,

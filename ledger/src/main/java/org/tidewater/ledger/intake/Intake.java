@@ -129,10 +129,12 @@ public record Intake(
     InstructionRow row = startParty(request, order, drawn);
     context.runErrands();
     if (!row.isFinished()) {
-return views.of(row, request.reference(), order, views.waitOf(row));
-}
-// The archive would read a whole page to find it.
-return row.event() != 0 && !row.lacksALeg() ? views.ofSettled(row, request.reference(), order) : requireNonNull(archive.find(request.client(), request.reference(), Abridgement.NONE));
+      return views.of(row, request.reference(), order, views.waitOf(row));
+    }
+    // The archive would read a whole page to find it.
+    return row.event() != 0 && !row.lacksALeg()
+        ? views.ofSettled(row, request.reference(), order)
+        : requireNonNull(archive.find(request.client(), request.reference(), Abridgement.NONE));
   }
 
   private InstructionRow startParty(

@@ -54,7 +54,7 @@ public final class Reception implements Clerk {
   private final Days days;
   private final Oversight oversight;
   private final PastRefusals refusals;
-  
+
   private final OldClaims claims;
   private final Intake intake;
   private final Controls controls;
@@ -86,7 +86,7 @@ public final class Reception implements Clerk {
     this.days = days;
     this.oversight = oversight;
     this.refusals = refusals;
-    
+
     this.claims = claims;
     this.intake = intake;
     this.controls = controls;

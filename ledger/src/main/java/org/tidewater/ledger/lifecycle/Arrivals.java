@@ -1,6 +1,5 @@
 package org.tidewater.ledger.lifecycle;
 
-import org.tidewater.ledger.context.Sweeps;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -15,6 +14,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.Sweeps;
 import org.tidewater.ledger.instruction.Details;
 import org.tidewater.ledger.instruction.Driver;
 import org.tidewater.ledger.instruction.Dues;

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.lifecycle;
 
-import org.tidewater.ledger.context.Sweeps;
 import org.tidewater.ledger.admission.StartGate;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.Ending;
@@ -9,6 +8,7 @@ import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.calendar.HeardDates;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.Sweeps;
 import org.tidewater.ledger.instruction.Driver;
 import org.tidewater.ledger.instruction.Dues;
 import org.tidewater.ledger.instruction.Footprint;
@@ -68,14 +68,15 @@ public record Departures(
         && !row.isShadowed()) {
       passTicketOn(row);
     }
-    long event = archive.add(
-        row.client(),
-        ending,
-        row.has(Direction.OUT) ? row.stake(Direction.OUT, book) : null,
-        row.has(Direction.IN) ? row.stake(Direction.IN, book) : null);
-if (row.scope().isInternal()) {
-row.noteEvent(event);
-}
+    long event =
+        archive.add(
+            row.client(),
+            ending,
+            row.has(Direction.OUT) ? row.stake(Direction.OUT, book) : null,
+            row.has(Direction.IN) ? row.stake(Direction.IN, book) : null);
+    if (row.scope().isInternal()) {
+      row.noteEvent(event);
+    }
   }
 
   /** Its reference no longer finds it, though its last record may be open still. */

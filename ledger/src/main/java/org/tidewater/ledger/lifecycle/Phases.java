@@ -44,8 +44,8 @@ public record Phases(
 
     allocator.runTimer(row, row.phase() == Phase.ASKING);
     if (row.isOpen() && !row.hasLock()) {
-reviewTerms(row);
-}
+      reviewTerms(row);
+    }
     Phase next = imposed(row);
     do {
       enter(row, next);
@@ -54,19 +54,19 @@ reviewTerms(row);
   }
 
   /** Its scale, its guess and its pairing. An attempt that has a lock keeps them all. */
-private void reviewTerms(InstructionRow row) {
-if (rescaling.reviewBlocker(row)) {
-rescaling.advance(row);
-}
-if (row.isGuessing()) {
-naming.reviewGuess(row);
-}
-if (row.pairing() == Pairing.PAIRED && imposed(row) == Phase.ENDING) {
-naming.awaitAnswer(row);
-}
-}
+  private void reviewTerms(InstructionRow row) {
+    if (rescaling.reviewBlocker(row)) {
+      rescaling.advance(row);
+    }
+    if (row.isGuessing()) {
+      naming.reviewGuess(row);
+    }
+    if (row.pairing() == Pairing.PAIRED && imposed(row) == Phase.ENDING) {
+      naming.awaitAnswer(row);
+    }
+  }
 
-public void resume(InstructionRow row) {
+  public void resume(InstructionRow row) {
     if (row.isLooking()) {
       row.setBackoff(row.failures(), context.nowMillis());
     }

@@ -33,16 +33,14 @@ public abstract class Claimant extends Row {
   private static final Field SINCE_FLOW = LAYOUT.sideWord();
   private static final Field DUE_FLOW = LAYOUT.sideWord();
 
-  
-
   protected Claimant(Rows<?> rows, int slot, int fieldWords, int sideWords) {
-super(rows, slot, fieldWords, sideWords);
-}
+    super(rows, slot, fieldWords, sideWords);
+  }
 
-/** For the fields that follow these. */
-public static RowLayout rest() {
-return LAYOUT.rest();
-}
+  /** For the fields that follow these. */
+  public static RowLayout rest() {
+    return LAYOUT.rest();
+  }
 
   /** Greater for a younger one. It names this one in snapshots, and never leaves the ledger. */
   public abstract long number();

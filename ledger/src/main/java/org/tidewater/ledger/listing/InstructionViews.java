@@ -1,6 +1,5 @@
 package org.tidewater.ledger.listing;
 
-import org.tidewater.ledger.command.Milestones;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
@@ -14,6 +13,7 @@ import org.tidewater.ledger.calendar.Days;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.MatchTerms;
+import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Standing;
@@ -199,12 +199,23 @@ public final class InstructionViews {
   }
 
   /** An internal one that has settled within this command, as the archive would now give it. */
-public Instruction ofSettled(InstructionRow row, Reference reference, Order order) {
-Milestones timeline = Summaries.timeline(row, context.headroom().expiryMillis(row.scope(), row.deadline()));
-return new Instruction(reference, order, row.hash(), Status.SETTLED, false, 0, row.event(), context.nowMillis(), timeline, null);
-}
+  public Instruction ofSettled(InstructionRow row, Reference reference, Order order) {
+    Milestones timeline =
+        Summaries.timeline(row, context.headroom().expiryMillis(row.scope(), row.deadline()));
+    return new Instruction(
+        reference,
+        order,
+        row.hash(),
+        Status.SETTLED,
+        false,
+        0,
+        row.event(),
+        context.nowMillis(),
+        timeline,
+        null);
+  }
 
-/** With its whole order, and the allegement that it nearly matches. */
+  /** With its whole order, and the allegement that it nearly matches. */
   Instruction inFull(InstructionRow row, Wait wait, NearMisses nearMisses, Subtree viewer) {
     return withNearMiss(of(row, row.reference(), row.order(), wait), row, nearMisses, viewer);
   }

@@ -1,11 +1,11 @@
 package org.tidewater.ledger.matching;
 
-import java.util.Comparator;
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Allegement;
 import org.tidewater.ledger.command.Field;
@@ -109,15 +109,18 @@ public final class Allegements {
         false);
   }
 
-  /** The slots of the oldest unmatched instructions here of which it may be, or have been, the near miss. */
-public IntStream partiesLike(Stir theirs) {
-return listings.unmatched(theirs.pair()).stream()
-.flatMap(own -> nearMisses.candidates(theirs.pair(), theirs.terms(), own))
-.sorted(Comparator.comparingLong(Listing::party))
-.mapToInt(Listing::holder)
-.distinct()
-.limit(MOST_ALIKE);
-}
+  /**
+   * The slots of the oldest unmatched instructions here of which it may be, or have been, the near
+   * miss.
+   */
+  public IntStream partiesLike(Stir theirs) {
+    return listings.unmatched(theirs.pair()).stream()
+        .flatMap(own -> nearMisses.candidates(theirs.pair(), theirs.terms(), own))
+        .sorted(Comparator.comparingLong(Listing::party))
+        .mapToInt(Listing::holder)
+        .distinct()
+        .limit(MOST_ALIKE);
+  }
 
   public NearMisses nearMisses() {
     return nearMisses;

@@ -4,8 +4,8 @@ import java.util.Arrays;
 import java.util.function.IntConsumer;
 
 /**
- * The listings for which some filing is put off until their pair is searched, as it seldom is. Reads
- * search too, so replicas differ on which are here, and no result may depend on that.
+ * The listings for which some filing is put off until their pair is searched, as it seldom is.
+ * Reads search too, so replicas differ on which are here, and no result may depend on that.
  */
 final class Deferred {
   /** One search may have to file all of a pair's, in about 20 ms at the worst. */

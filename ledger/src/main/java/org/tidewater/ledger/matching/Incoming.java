@@ -155,10 +155,10 @@ final class Incoming implements Counterparties.Listener {
   /** Ending one may remove another's listing. */
   private void endGuesses(List<Listing> guesses) {
     int[] parties = new int[guesses.size()];
-Arrays.setAll(parties, place -> guesses.get(place).holder());
-for (int party : parties) {
-principals.endGuess(party);
-}
+    Arrays.setAll(parties, place -> guesses.get(place).holder());
+    for (int party : parties) {
+      principals.endGuess(party);
+    }
   }
 
   private void whileAlleged(Listing theirs, Note note) {
@@ -241,7 +241,7 @@ principals.endGuess(party);
       MatchTerms terms = issuer.terms();
       boolean isAcceptance = issuer.isAcceptance();
       long number = issuer.party();
-long age = issuer.age();
+      long age = issuer.age();
       // A taker that was matched and has since expired gives the same answer.
       boolean mayHaveMatched =
           !matching.fit.leavesTime(

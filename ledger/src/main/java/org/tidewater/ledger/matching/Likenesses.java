@@ -1,10 +1,10 @@
 package org.tidewater.ledger.matching;
 
-import java.util.function.IntFunction;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Side;
@@ -16,7 +16,7 @@ import org.tidewater.protocol.value.Leg;
  */
 final class Likenesses {
   /** For one instruction, if it shares no count with another. */
-static final int MOST_BYTES = 3 * 96;
+  static final int MOST_BYTES = 3 * 96;
 
   private record Trait(int pair, Side side, boolean hasCommonId, Field term, long value) {}
 
@@ -24,46 +24,46 @@ static final int MOST_BYTES = 3 * 96;
 
   private final IntFunction<Listing> listings;
 
-/** Only a desk that reads or accepts allegements asks. */
-private final Deferred uncounted = new Deferred();
+  /** Only a desk that reads or accepts allegements asks. */
+  private final Deferred uncounted = new Deferred();
 
-Likenesses(IntFunction<Listing> listings) {
-this.listings = listings;
-}
+  Likenesses(IntFunction<Listing> listings) {
+    this.listings = listings;
+  }
 
-void add(Listing listing) {
-if (isCounted(listing) && !uncounted.add(listing)) {
-count(listing, 1);
-}
-}
+  void add(Listing listing) {
+    if (isCounted(listing) && !uncounted.add(listing)) {
+      count(listing, 1);
+    }
+  }
 
-void remove(Listing listing) {
-if (isCounted(listing) && !uncounted.remove(listing)) {
-count(listing, -1);
-}
-}
+  void remove(Listing listing) {
+    if (isCounted(listing) && !uncounted.remove(listing)) {
+      count(listing, -1);
+    }
+  }
 
-/** An acceptance is the other side of its own allegement, and of no other. */
-private static boolean isCounted(Listing listing) {
-return listing.party() != 0 && !listing.isAcceptance();
-}
+  /** An acceptance is the other side of its own allegement, and of no other. */
+  private static boolean isCounted(Listing listing) {
+    return listing.party() != 0 && !listing.isAcceptance();
+  }
 
-private void countNow(int slot) {
-Listing listing = listings.apply(slot);
-var _ = uncounted.remove(listing);
-count(listing, 1);
-}
+  private void countNow(int slot) {
+    Listing listing = listings.apply(slot);
+    var _ = uncounted.remove(listing);
+    count(listing, 1);
+  }
 
-private void count(Listing listing, int change) {
-MatchTerms terms = listing.terms();
-for (Trait trait : traitsOf(listing.pair(), terms.side(), listing.hasCommonId(), terms)) {
-counts.merge(trait, change, (one, other) -> one + other == 0 ? null : one + other);
-}
-}
+  private void count(Listing listing, int change) {
+    MatchTerms terms = listing.terms();
+    for (Trait trait : traitsOf(listing.pair(), terms.side(), listing.hasCommonId(), terms)) {
+      counts.merge(trait, change, (one, other) -> one + other == 0 ? null : one + other);
+    }
+  }
 
   /** Two that both have common ids are known by those. */
   boolean hasAnyLike(Listing theirs) {
-uncounted.drain(theirs.pair(), this::countNow);
+    uncounted.drain(theirs.pair(), this::countNow);
     return hasAnyLike(theirs, false) || (!theirs.hasCommonId() && hasAnyLike(theirs, true));
   }
 
@@ -87,6 +87,4 @@ uncounted.drain(theirs.pair(), this::countNow);
     }
     return traits;
   }
-
-  
 }

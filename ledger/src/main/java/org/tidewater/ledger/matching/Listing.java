@@ -88,9 +88,9 @@ final class Listing extends Row {
   private static final Field LISTED = LAYOUT.moment();
   private static final Field TRADE_DAY = LAYOUT.bits(16);
   private static final Field HOLDER = LAYOUT.bits(32);
-  
-// A guess has none of these.
-private static final RowLayout.Wide HASH = LAYOUT.sideWide();
+
+  // A guess has none of these.
+  private static final RowLayout.Wide HASH = LAYOUT.sideWide();
   private static final RowLayout.Wide OFFER = LAYOUT.sideWide();
   private static final RowLayout.Wide SETTLING = LAYOUT.sideWide();
   private static final Field MARK_VERSION = LAYOUT.sideWord();
@@ -101,7 +101,7 @@ private static final RowLayout.Wide HASH = LAYOUT.sideWide();
   private static final Field AGREED_NOT_BEFORE = LAYOUT.sideWord();
   private static final Field AGREED_DEADLINE = LAYOUT.sideMoment();
   private static final Field AGREED_OFFSET = LAYOUT.sideBits(16);
-private static final Field SECOND_LOOK = LAYOUT.sideMoment();
+  private static final Field SECOND_LOOK = LAYOUT.sideMoment();
   private static final Field OWED = LAYOUT.sideBits(10);
   private static final Field RETURNED = LAYOUT.sideBits(1);
   private static final Field OFFERED = LAYOUT.sideBits(1);
@@ -121,16 +121,16 @@ private static final Field SECOND_LOOK = LAYOUT.sideMoment();
   private static final int DENIES_BIT = 21;
 
   static final int WIDTH = LAYOUT.words();
-static final int SIDE_WIDTH = LAYOUT.sideWords();
+  static final int SIDE_WIDTH = LAYOUT.sideWords();
 
   Listing(Rows<?> rows, int slot) {
     super(rows, slot, WIDTH, SIDE_WIDTH);
-}
+  }
 
-@Override
-protected int sideWords() {
-return SIDE_WIDTH;
-}
+  @Override
+  protected int sideWords() {
+    return SIDE_WIDTH;
+  }
 
   void fill(long number, int pair, HashLock offer, long nowMillis) {
     set(NUMBER, number);
@@ -151,10 +151,10 @@ return SIDE_WIDTH;
   }
 
   long commonId() {
-return get(COMMON_ID);
-}
+    return get(COMMON_ID);
+  }
 
-boolean hasCommonId() {
+  boolean hasCommonId() {
     return is(COMMON_ID);
   }
 
@@ -225,15 +225,15 @@ boolean hasCommonId() {
   }
 
   /** The slot of that instruction, until this is closed. It differs between replicas. */
-int holder() {
-return (int) get(HOLDER);
-}
+  int holder() {
+    return (int) get(HOLDER);
+  }
 
-void setHolder(int slot) {
-set(HOLDER, slot);
-}
+  void setHolder(int slot) {
+    set(HOLDER, slot);
+  }
 
-State state() {
+  State state() {
     return get(STATE, STATES);
   }
 

@@ -1,23 +1,23 @@
 package org.tidewater.ledger.matching;
 
-import java.util.function.LongToIntFunction;
-import java.util.Arrays;
-import org.tidewater.ledger.context.Sweeps;
-import org.tidewater.ledger.command.MatchTerms;
-import org.tidewater.ledger.command.CommonId;
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.CommonId;
+import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
+import org.tidewater.ledger.context.Sweeps;
 import org.tidewater.ledger.matching.Listing.State;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Index;
@@ -40,7 +40,7 @@ final class Listings {
   private final LongToIntFunction slotOfParty;
   private final TermsIndex guessing;
   private final Unfiled unfiled;
-private final TermsIndex waiting;
+  private final TermsIndex waiting;
   private final TermsIndex open;
   private final TermsIndex returnedTickets;
   private final List<TermsIndex> unmatched;
@@ -49,28 +49,29 @@ private final TermsIndex waiting;
   private final Likenesses likenesses = new Likenesses(this::at);
   private final Timers timers = new Timers();
   private final Sweeps sweeps = new Sweeps(slot -> at(slot).number());
-private final Sweep sweep = sweeps.newSweep();
-private final Sweep epochSweep = sweeps.newSweep();
+  private final Sweep sweep = sweeps.newSweep();
+  private final Sweep epochSweep = sweeps.newSweep();
 
   /** Of the listings that are each counterparty's doing. */
   private final Counts theirs = new Counts();
 
   /** By the slot of each instruction here: that of its listing plus one, unless that is closed. */
-private int[] byParty = {};
-private @Nullable Consumer<Allegements.Stir> listener;
+  private int[] byParty = {};
 
-private long lastNumber;
+  private @Nullable Consumer<Allegements.Stir> listener;
 
-/** Of those that are this ledger's. */
-private int unmatchedCount;
+  private long lastNumber;
+
+  /** Of those that are this ledger's. */
+  private int unmatchedCount;
 
   Listings(Context context, Fit fit, LongToIntFunction slotOfParty) {
-this.slotOfParty = slotOfParty;
+    this.slotOfParty = slotOfParty;
     this.context = context;
     this.fit = fit;
     guessing = new TermsIndex(rows, fit);
     unfiled = new Unfiled(context.salt());
-waiting = new TermsIndex(rows, fit);
+    waiting = new TermsIndex(rows, fit);
     open = new TermsIndex(rows, fit);
     returnedTickets = new TermsIndex(rows, fit);
     alleged = new TermsIndex(rows, fit);
@@ -124,50 +125,50 @@ waiting = new TermsIndex(rows, fit);
     sweeps.add(listing.slot());
     if (listing.party() == 0) {
       theirs.add(listing.pair(), 1);
-    } 
+    }
     fileByState(listing);
   }
 
   private void fileByState(Listing listing) {
-fileByParty(listing, listing.slot());
+    fileByParty(listing, listing.slot());
     TermsIndex index = indexOf(listing);
     if (index != null) {
-unmatchedCount += listing.party() == 0 ? 0 : 1;
-if (!unfiled.add(listing)) {
-fileByTerms(listing, index);
-}
-}
+      unmatchedCount += listing.party() == 0 ? 0 : 1;
+      if (!unfiled.add(listing)) {
+        fileByTerms(listing, index);
+      }
+    }
     if (listing.state().hasHash()) {
       byHash.add(digestOf(listing), listing.slot());
-setTimer(listing);
-}
-if (listing.state() == State.ALLEGED) {
-allegedByNumber.put(listing.number(), listing.slot());
-stir(listing, true);
-}
+      setTimer(listing);
+    }
+    if (listing.state() == State.ALLEGED) {
+      allegedByNumber.put(listing.number(), listing.slot());
+      stir(listing, true);
+    }
   }
 
   private void fileByParty(Listing listing, int slot) {
-if (listing.party() != 0 && listing.state() != State.CLOSED) {
-if (listing.holder() >= byParty.length) {
-byParty = Arrays.copyOf(byParty, 2 * listing.holder() + 1);
-}
-byParty[listing.holder()] = slot + 1;
-}
-}
+    if (listing.party() != 0 && listing.state() != State.CLOSED) {
+      if (listing.holder() >= byParty.length) {
+        byParty = Arrays.copyOf(byParty, 2 * listing.holder() + 1);
+      }
+      byParty[listing.holder()] = slot + 1;
+    }
+  }
 
-private void fileByTerms(Listing listing, TermsIndex index) {
-index.add(listing);
-likenesses.add(listing);
-}
+  private void fileByTerms(Listing listing, TermsIndex index) {
+    index.add(listing);
+    likenesses.add(listing);
+  }
 
-private void fileNow(int slot) {
-Listing listing = at(slot);
-var _ = unfiled.remove(listing);
-fileByTerms(listing, requireNonNull(indexOf(listing)));
-}
+  private void fileNow(int slot) {
+    Listing listing = at(slot);
+    var _ = unfiled.remove(listing);
+    fileByTerms(listing, requireNonNull(indexOf(listing)));
+  }
 
-private @Nullable TermsIndex indexOf(Listing listing) {
+  private @Nullable TermsIndex indexOf(Listing listing) {
     return switch (listing.state()) {
       case GUESSING -> guessing;
       case WAITING -> waiting;
@@ -196,29 +197,29 @@ private @Nullable TermsIndex indexOf(Listing listing) {
   private void unfile(Listing listing) {
     if (listing.party() == 0) {
       theirs.add(listing.pair(), -1);
-    } 
+    }
     sweeps.remove(listing.slot());
     unfileByState(listing);
   }
 
   private void unfileByState(Listing listing) {
-fileByParty(listing, Rows.NONE);
+    fileByParty(listing, Rows.NONE);
     TermsIndex index = indexOf(listing);
     if (index != null) {
-unmatchedCount -= listing.party() == 0 ? 0 : 1;
-if (!unfiled.remove(listing)) {
-index.remove(listing);
-likenesses.remove(listing);
-}
-}
+      unmatchedCount -= listing.party() == 0 ? 0 : 1;
+      if (!unfiled.remove(listing)) {
+        index.remove(listing);
+        likenesses.remove(listing);
+      }
+    }
     if (listing.state().hasHash()) {
       byHash.remove(digestOf(listing), listing.slot());
-timers.clear(listing.slot());
-}
-if (listing.state() == State.ALLEGED) {
-allegedByNumber.remove(listing.number());
-stir(listing, false);
-}
+      timers.clear(listing.slot());
+    }
+    if (listing.state() == State.ALLEGED) {
+      allegedByNumber.remove(listing.number());
+      stir(listing, false);
+    }
   }
 
   /** No note names an open taker, except by the first word of its hash. */
@@ -238,10 +239,10 @@ stir(listing, false);
   }
 
   Sweeps sweeps() {
-return sweeps;
-}
+    return sweeps;
+  }
 
-Sweep epochSweep() {
+  Sweep epochSweep() {
     return epochSweep;
   }
 
@@ -258,8 +259,6 @@ Sweep epochSweep() {
   private long digestOfTaker(int pair, long firstWord) {
     return context.salt().of(firstWord, pair);
   }
-
-  
 
   /** The one that a note with this hash is about. */
   @Nullable Listing find(int pair, HashLock hash) {
@@ -281,8 +280,8 @@ Sweep epochSweep() {
 
   /** Whether it is open, or waits for its turn to be. */
   boolean seeksAMatch(long number) {
-int party = number == 0 ? Rows.NONE : slotOfParty.applyAsInt(number);
-Listing own = party == Rows.NONE ? null : findOfParty(party);
+    int party = number == 0 ? Rows.NONE : slotOfParty.applyAsInt(number);
+    Listing own = party == Rows.NONE ? null : findOfParty(party);
     return own != null && (own.state() == State.OPEN || own.state() == State.WAITING);
   }
 
@@ -291,35 +290,35 @@ Listing own = party == Rows.NONE ? null : findOfParty(party);
   }
 
   @Nullable Listing findOfParty(int party) {
-int slot = slotOfListing(party);
-return slot == Rows.NONE ? null : at(slot);
-}
+    int slot = slotOfListing(party);
+    return slot == Rows.NONE ? null : at(slot);
+  }
 
-private int slotOfListing(int party) {
-return party < byParty.length ? byParty[party] - 1 : Rows.NONE;
-}
+  private int slotOfListing(int party) {
+    return party < byParty.length ? byParty[party] - 1 : Rows.NONE;
+  }
 
-long touch(int party) {
-int slot = slotOfListing(party);
-return slot == Rows.NONE ? 0 : rows.touch(slot);
-}
+  long touch(int party) {
+    int slot = slotOfListing(party);
+    return slot == Rows.NONE ? 0 : rows.touch(slot);
+  }
 
-long touchFree(int count) {
-return rows.touchFree(count);
-}
+  long touchFree(int count) {
+    return rows.touchFree(count);
+  }
 
   /** An index's order differs between replicas, and a counterparty may reuse a hash. */
   private @Nullable Listing youngest(long digest, Predicate<Listing> wanted) {
     Listing found = null;
     for (int place = byHash.first(digest); place != Index.END; place = byHash.next(digest, place)) {
-Listing one = at(byHash.slot(place));
+      Listing one = at(byHash.slot(place));
       found = wanted.test(one) && (found == null || one.number() > found.number()) ? one : found;
     }
     return found;
   }
 
   Likenesses likenesses(int pair) {
-unfiled.drain(pair, this::fileNow);
+    unfiled.drain(pair, this::fileNow);
     return likenesses;
   }
 
@@ -332,29 +331,29 @@ unfiled.drain(pair, this::fileNow);
   }
 
   /** With all that may match these terms, or has their common id. */
-TermsIndex guessing(int pair, MatchTerms terms) {
-if (terms.commonId() == CommonId.NONE) {
-unfiled.drain(pair, this::fileNow);
-} else {
-int slot = unfiled.namesake(pair, terms.commonId());
-if (slot != Rows.NONE) {
-fileNow(slot);
-}
-}
-return guessing;
-}
+  TermsIndex guessing(int pair, MatchTerms terms) {
+    if (terms.commonId() == CommonId.NONE) {
+      unfiled.drain(pair, this::fileNow);
+    } else {
+      int slot = unfiled.namesake(pair, terms.commonId());
+      if (slot != Rows.NONE) {
+        fileNow(slot);
+      }
+    }
+    return guessing;
+  }
 
   /** Between them they have every instruction with this pair that has no partner. */
-List<TermsIndex> unmatched(int pair) {
-unfiled.drain(pair, this::fileNow);
-return unmatched;
-}
+  List<TermsIndex> unmatched(int pair) {
+    unfiled.drain(pair, this::fileNow);
+    return unmatched;
+  }
 
-/** The same, but only with all that may match these terms, or has their common id. */
-List<TermsIndex> unmatched(int pair, MatchTerms terms) {
-var _ = guessing(pair, terms);
-return unmatched;
-}
+  /** The same, but only with all that may match these terms, or has their common id. */
+  List<TermsIndex> unmatched(int pair, MatchTerms terms) {
+    var _ = guessing(pair, terms);
+    return unmatched;
+  }
 
   TermsIndex alleged() {
     return alleged;
@@ -425,7 +424,7 @@ return unmatched;
     for (int left = in.readCount(); left > 0; left--) {
       Listing listing = at(rows.add());
       listing.read(in);
-listing.setHolder(slotOfParty.applyAsInt(listing.party()));
+      listing.setHolder(slotOfParty.applyAsInt(listing.party()));
       file(listing);
       restored.accept(listing);
     }

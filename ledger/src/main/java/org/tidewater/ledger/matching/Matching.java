@@ -70,10 +70,16 @@ public final class Matching {
    * Takes note of an instruction at once, so that nothing which is meant for it goes to another.
    */
   public void enter(
-      int party, long number, int pair, MatchTerms terms, boolean isGuessing, boolean isAcceptance, long age) {
+      int party,
+      long number,
+      int pair,
+      MatchTerms terms,
+      boolean isGuessing,
+      boolean isAcceptance,
+      long age) {
     Listing own = listings.blank(pair, Note.NO_HASH);
     own.setParty(number);
-own.setHolder(party);
+    own.setHolder(party);
     own.setTerms(asListed(terms));
     own.setAcceptance(isAcceptance);
     own.setAge(age == NEW ? own.number() : age);
@@ -82,16 +88,16 @@ own.setHolder(party);
   }
 
   /** Only starts the loads of its listing. */
-public long touch(int party) {
-return listings.touch(party);
-}
+  public long touch(int party) {
+    return listings.touch(party);
+  }
 
-/** The same for the rows that so many new ones would take. */
-public long touchFree(int count) {
-return listings.touchFree(count);
-}
+  /** The same for the rows that so many new ones would take. */
+  public long touchFree(int count) {
+    return listings.touchFree(count);
+  }
 
-public boolean knows(int party) {
+  public boolean knows(int party) {
     return listings.findOfParty(party) != null;
   }
 
@@ -381,12 +387,12 @@ public boolean knows(int party) {
   /** A listed instruction has its outcome, or has been amended. */
   public void close(int party) {
     Listing own = listings.ofParty(party);
-if (!own.state().hasHash()) {
-listings.remove(own); // No note has spoken of it.
-return;
-}
-int pair = own.pair();
-crossings.drop(own);
+    if (!own.state().hasHash()) {
+      listings.remove(own); // No note has spoken of it.
+      return;
+    }
+    int pair = own.pair();
+    crossings.drop(own);
     if (hasLapsed(own.deadline())) {
       outgoing.setOffered(own, false);
     }
@@ -423,10 +429,10 @@ crossings.drop(own);
   /** An allegement lapses by itself, since its ledger may be gone. */
   public void runTimers() {
     epochs.runTimers();
-room.runTimers();
-if (listings.sweep().isUnderWay()) {
-sweep();
-}
+    room.runTimers();
+    if (listings.sweep().isUnderWay()) {
+      sweep();
+    }
     while (listings.timers().isDue(context.nowMillis()) && pace.step(context.nowMillis())) {
       Listing due = listings.at(listings.timers().poll());
       if (due.secondLookMillis() == 0) {

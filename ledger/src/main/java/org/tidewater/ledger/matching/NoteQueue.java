@@ -35,14 +35,15 @@ final class NoteQueue {
 
   private static final int MOST_SPANS_COUNTED = 64;
 
-  private record Place(int pair, Lane lane, long dueMillis, long number) implements Comparable<Place> {
-@Override
-public int compareTo(Place other) {
-int order = Integer.compare(pair, other.pair);
-order = order != 0 ? order : lane.compareTo(other.lane);
-order = order != 0 ? order : Long.compare(dueMillis, other.dueMillis);
-return order != 0 ? order : Long.compare(number, other.number);
-}
+  private record Place(int pair, Lane lane, long dueMillis, long number)
+      implements Comparable<Place> {
+    @Override
+    public int compareTo(Place other) {
+      int order = Integer.compare(pair, other.pair);
+      order = order != 0 ? order : lane.compareTo(other.lane);
+      order = order != 0 ? order : Long.compare(dueMillis, other.dueMillis);
+      return order != 0 ? order : Long.compare(number, other.number);
+    }
 
     static Place of(Listing listing) {
       return listing.state() == State.OPEN || listing.hasEndedUnmatched()
@@ -70,10 +71,10 @@ return order != 0 ? order : Long.compare(number, other.number);
   /** After each change to what it owes, and before a change to its state. */
   void file(Listing listing) {
     boolean owes = listing.firstOwed() != null;
-if (!owes && isEmpty()) {
-return;
-}
-Place place = Place.of(listing);
+    if (!owes && isEmpty()) {
+      return;
+    }
+    Place place = Place.of(listing);
     boolean owed = (owes ? slots.put(place, listing.slot()) : slots.remove(place)) != null;
     if (owes != owed) {
       counts.merge(
@@ -82,10 +83,10 @@ Place place = Place.of(listing);
   }
 
   boolean isEmpty() {
-return slots.isEmpty();
-}
+    return slots.isEmpty();
+  }
 
-@Nullable Listing first(int pair, Lane lane) {
+  @Nullable Listing first(int pair, Lane lane) {
     var next = slots.ceilingEntry(new Place(pair, lane, 0, 0));
     return next != null && next.getKey().pair() == pair && next.getKey().lane() == lane
         ? listings.at(next.getValue())

@@ -136,7 +136,7 @@ final class Outgoing {
 
   private @Nullable Listing next(int pair) {
     Listing answer = owing.first(pair, Lane.ANSWERS);
-if (answer != null || owing.isEmpty()) {
+    if (answer != null || owing.isEmpty()) {
       return answer;
     }
     Listing offer = offered.of(pair) < MOST_OFFERS ? nextOffer(pair) : null;

@@ -1,16 +1,17 @@
 package org.tidewater.ledger.matching;
 
-import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.seal.Mark;
+import org.tidewater.ledger.table.Rows;
 import org.tidewater.protocol.value.HashLock;
 
 /** This ledger's own instructions, each by its slot, as matching deals with them. */
 public interface Principals {
-/** The slot of the one with this number, or {@link Rows#NONE}. It knows all that were restored. */
-int slotOf(long number);
-
+  /**
+   * The slot of the one with this number, or {@link Rows#NONE}. It knows all that were restored.
+   */
+  int slotOf(long number);
 
   /** What it leaves in the secret of a trade with this ticket. */
   Mark markOf(int party, HashLock ticket);

@@ -250,16 +250,23 @@ final class TermsIndex {
     NavigableMap<Key, Integer> slots = slotsOf(wanted.pair);
     int vainLeft = MOST_VAIN_AMOUNTS;
     for (Key first : firstOfEachDates(wanted)) {
-Key last = first.lastOfItsDates();
-if (first.mayHaveDatesOf(wanted)) {
-Key middle = first.firstWith(wanted.amount);
-for (Key next : new Key[] {slots.ceilingKey(middle), slots.lowerKey(middle)}) {
-while (next != null && next.lastOfItsDates().compareTo(last) == 0 && tolerates.test(next.amount) && !collectWithAmountOf(next, wanted.deadline, fits, found) && vainLeft-- > 0) {
-next = next.amount < wanted.amount ? slots.lowerKey(next.firstWith(next.amount)) : slots.higherKey(next.lastOfItsAmount());
-}
-}
-}
-}
+      Key last = first.lastOfItsDates();
+      if (first.mayHaveDatesOf(wanted)) {
+        Key middle = first.firstWith(wanted.amount);
+        for (Key next : new Key[] {slots.ceilingKey(middle), slots.lowerKey(middle)}) {
+          while (next != null
+              && next.lastOfItsDates().compareTo(last) == 0
+              && tolerates.test(next.amount)
+              && !collectWithAmountOf(next, wanted.deadline, fits, found)
+              && vainLeft-- > 0) {
+            next =
+                next.amount < wanted.amount
+                    ? slots.lowerKey(next.firstWith(next.amount))
+                    : slots.higherKey(next.lastOfItsAmount());
+          }
+        }
+      }
+    }
   }
 
   private boolean collectWithAmountOf(
@@ -310,15 +317,15 @@ next = next.amount < wanted.amount ? slots.lowerKey(next.firstWith(next.amount))
 
   /** Of those with these goods, the first with each pair of dates. */
   private List<Key> firstOfEachDates(Key wanted) {
-NavigableMap<Key, Integer> slots = slotsOf(wanted.pair);
-List<Key> firsts = new ArrayList<>();
-for (Key first = slots.ceilingKey(wanted.at(Long.MIN_VALUE, 0, 0));
-first != null && first.compareGoods(wanted) == 0 && firsts.size() < MOST_DATES;
-first = slots.higherKey(first.lastOfItsDates())) {
-firsts.add(first);
-}
-return firsts;
-}
+    NavigableMap<Key, Integer> slots = slotsOf(wanted.pair);
+    List<Key> firsts = new ArrayList<>();
+    for (Key first = slots.ceilingKey(wanted.at(Long.MIN_VALUE, 0, 0));
+        first != null && first.compareGoods(wanted) == 0 && firsts.size() < MOST_DATES;
+        first = slots.higherKey(first.lastOfItsDates())) {
+      firsts.add(first);
+    }
+    return firsts;
+  }
 
   private void around(Key middle, int reach, Sieve sieve, List<Listing> found) {
     NavigableMap<Key, Integer> slots = slotsOf(middle.pair);

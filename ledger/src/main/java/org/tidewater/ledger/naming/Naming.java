@@ -1,6 +1,5 @@
 package org.tidewater.ledger.naming;
 
-import org.tidewater.ledger.table.Rows;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -40,6 +39,7 @@ import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.seal.Mark;
 import org.tidewater.ledger.seal.Seals;
 import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
@@ -189,13 +189,13 @@ public final class Naming implements Principals {
   }
 
   @Override
-public int slotOf(long number) {
-InstructionRow row = table.find(number);
-return row == null ? Rows.NONE : row.slot();
-}
+  public int slotOf(long number) {
+    InstructionRow row = table.find(number);
+    return row == null ? Rows.NONE : row.slot();
+  }
 
-@Override
-public Mark markOf(int party, HashLock ticket) {
+  @Override
+  public Mark markOf(int party, HashLock ticket) {
     InstructionRow row = table.at(party);
     return context.seals().hide(markOf(row.client(), row.reference(), row.ownSecret()), ticket);
   }
@@ -209,7 +209,8 @@ public Mark markOf(int party, HashLock ticket) {
 
   private void enter(InstructionRow row, Order.Settle order, MatchTerms terms, long age) {
     long allegement = requireNonNull(order.byName()).allegement();
-    matching.enter(row.slot(), row.number(), row.pair(), terms, row.isGuessing(), allegement != 0, age);
+    matching.enter(
+        row.slot(), row.number(), row.pair(), terms, row.isGuessing(), allegement != 0, age);
     if (allegement != 0) {
       matching.allegements().keepFor(table.enrol(row), row.pair(), allegement, terms);
     }

@@ -65,9 +65,9 @@ public final class Revocations {
   /** Returns whether it placed any. No desk may release them. */
   public boolean placeHolds(InstructionRow row) {
     if (open.isEmpty()) {
-return false;
-}
-boolean hasPlaced = false;
+      return false;
+    }
+    boolean hasPlaced = false;
     for (Revocation revocation : open) {
       if (revocation.isOwedBy(row) && !row.isFinished()) {
         revocation.ahead.add(row.number());

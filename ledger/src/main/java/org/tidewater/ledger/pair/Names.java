@@ -70,6 +70,6 @@ final class Names {
 
   private Secret digestOf(PartyName name) {
     byte[] key = name.key().getBytes(StandardCharsets.UTF_8);
-return hasher.secretOf(key, key.length);
+    return hasher.secretOf(key, key.length);
   }
 }

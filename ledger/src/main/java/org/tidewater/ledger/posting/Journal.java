@@ -1,6 +1,5 @@
 package org.tidewater.ledger.posting;
 
-import org.tidewater.protocol.value.HashLock;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -23,6 +22,7 @@ import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.tape.Tape;
 import org.tidewater.ledger.view.OldPostings;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -33,7 +33,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  */
 public final class Journal {
   private static final int USUAL_LINE_BYTES = 80;
-private static final int CARRIED_PER_COMMAND = 16;
+  private static final int CARRIED_PER_COMMAND = 16;
   private static final int IDLE_CARRY_MILLIS = 1_000;
 
   /**
@@ -92,16 +92,16 @@ private static final int CARRIED_PER_COMMAND = 16;
   }
 
   /** Only starts the loads of where so many more lines will go. */
-public long touchLines(int count) {
-return tape.touch(USUAL_LINE_BYTES * count);
-}
+  public long touchLines(int count) {
+    return tape.touch(USUAL_LINE_BYTES * count);
+  }
 
-/** The same for what a posting under this hash will read. */
-public long touch(HashLock hash) {
-return lines.touch(hash);
-}
+  /** The same for what a posting under this hash will read. */
+  public long touch(HashLock hash) {
+    return lines.touch(hash);
+  }
 
-public void record(Action action) {
+  public void record(Action action) {
     lines.record(context.nowMillis(), action);
     noteChange();
   }

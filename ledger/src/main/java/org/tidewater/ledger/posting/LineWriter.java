@@ -117,10 +117,10 @@ final class LineWriter {
   }
 
   long touch(HashLock hash) {
-return recent == null ? 0 : recent.touch(hash);
-}
+    return recent == null ? 0 : recent.touch(hash);
+  }
 
-private void writeTime(long nowMillis, ByteWriter line) {
+  private void writeTime(long nowMillis, ByteWriter line) {
     if (nowMillis != timeMillis) {
       Compact.writeNumber(nowMillis - timeMillis, line);
       timeMillis = nowMillis;

@@ -25,11 +25,11 @@ final class RecentProofs {
   }
 
   long touch(HashLock hash) {
-int slot = LineFormat.slotOf(hash);
-return hashes.touch(slot) + references[REFERENCE_BYTES * slot] + checksums[slot];
-}
+    int slot = LineFormat.slotOf(hash);
+    return hashes.touch(slot) + references[REFERENCE_BYTES * slot] + checksums[slot];
+  }
 
-void add(HashLock hash) {
+  void add(HashLock hash) {
     int slot = LineFormat.slotOf(hash);
     hashes.set(slot, hash);
     references[REFERENCE_BYTES * slot] = 0;

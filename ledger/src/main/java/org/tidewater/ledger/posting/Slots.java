@@ -29,10 +29,10 @@ final class Slots {
   }
 
   long touch(int slot) {
-return words[WIDTH * slot] + words[WIDTH * slot + CHECKSUM];
-}
+    return words[WIDTH * slot] + words[WIDTH * slot + CHECKSUM];
+  }
 
-private int verified(int slot) {
+  private int verified(int slot) {
     int at = WIDTH * slot;
     Damage.check(
         words[at] + words[at + 1] + words[at + 2] + words[at + 3] == words[at + CHECKSUM],

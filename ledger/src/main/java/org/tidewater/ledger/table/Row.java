@@ -20,31 +20,31 @@ public abstract class Row implements Fields {
 
   /** Given the table's width as a constant, the checksum compiles to code with no loop. */
   protected Row(Rows<?> rows, int slot, int fieldWords) {
-this(rows, slot, fieldWords, 0);
-}
+    this(rows, slot, fieldWords, 0);
+  }
 
-/** For one that overrides {@link #sideWords}. */
-protected Row(Rows<?> rows, int slot, int fieldWords, int sideWords) {
-this.words = rows.pageOf(slot);
-this.start = Rows.startOf(slot, fieldWords + 1, sideWords);
-this.slot = slot;
-this.checksumAt = start + fieldWords;
-Rows.verify(words, start, fieldWords, sideWords, slot);
-}
+  /** For one that overrides {@link #sideWords}. */
+  protected Row(Rows<?> rows, int slot, int fieldWords, int sideWords) {
+    this.words = rows.pageOf(slot);
+    this.start = Rows.startOf(slot, fieldWords + 1, sideWords);
+    this.slot = slot;
+    this.checksumAt = start + fieldWords;
+    Rows.verify(words, start, fieldWords, sideWords, slot);
+  }
 
-/** As its layout has them. */
-protected int sideWords() {
-return 0;
-}
+  /** As its layout has them. */
+  protected int sideWords() {
+    return 0;
+  }
 
-/** Whether this word is at its side, which holds what an earlier row left there. */
-private boolean lacks(int word) {
-return word < 0 && words[start] >= 0;
-}
+  /** Whether this word is at its side, which holds what an earlier row left there. */
+  private boolean lacks(int word) {
+    return word < 0 && words[start] >= 0;
+  }
 
-private long word(int word) {
-return lacks(word) ? 0 : words[start + word];
-}
+  private long word(int word) {
+    return lacks(word) ? 0 : words[start + word];
+  }
 
   public final int slot() {
     return slot;
@@ -62,17 +62,17 @@ return lacks(word) ? 0 : words[start + word];
   }
 
   private void openSide() {
-Arrays.fill(words, start - sideWords(), start, 0);
-put(0, words[start] | Long.MIN_VALUE);
-}
+    Arrays.fill(words, start - sideWords(), start, 0);
+    put(0, words[start] | Long.MIN_VALUE);
+  }
 
-private void put(int word, long value) {
-if (lacks(word)) {
-if (value == 0) {
-return;
-}
-openSide();
-}
+  private void put(int word, long value) {
+    if (lacks(word)) {
+      if (value == 0) {
+        return;
+      }
+      openSide();
+    }
     words[checksumAt] += Rows.weigh(word, value - words[start + word]);
     words[start + word] = value;
   }

@@ -22,26 +22,28 @@ public final class RowLayout {
 
   private static final int MOMENT_BITS = 48;
 
-private int words;
+  private int words;
   private int bitsLeft;
-private int sideWords;
-private int sideBitsLeft;
+  private int sideWords;
+  private int sideBitsLeft;
 
   public RowLayout() {}
 
-  /** For a row that may have side fields. Its first bit says whether it has any that is not zero. */
-public static RowLayout withSide() {
-RowLayout layout = new RowLayout();
-var _ = layout.flag();
-return layout;
-}
+  /**
+   * For a row that may have side fields. Its first bit says whether it has any that is not zero.
+   */
+  public static RowLayout withSide() {
+    RowLayout layout = new RowLayout();
+    var _ = layout.flag();
+    return layout;
+  }
 
   /** For the fields that follow these, in what is left of the last word too. */
   public RowLayout rest() {
     RowLayout rest = new RowLayout();
-rest.words = words;
-rest.sideWords = sideWords;
-rest.sideBitsLeft = sideBitsLeft;
+    rest.words = words;
+    rest.sideWords = sideWords;
+    rest.sideBitsLeft = sideBitsLeft;
     rest.bitsLeft = bitsLeft;
     return rest;
   }
@@ -75,37 +77,37 @@ rest.sideBitsLeft = sideBitsLeft;
   }
 
   /**
- * For what is zero in a usual row. Side fields lie before the row's first word, and are neither
- * loaded, cleared nor checked until one is set.
- */
-public Field sideBits(int count) {
-if (count > sideBitsLeft) {
-sideWords++;
-sideBitsLeft = Long.SIZE;
-}
-sideBitsLeft -= count;
-return new Field(-sideWords, sideBitsLeft, -1L >>> (Long.SIZE - count));
-}
+   * For what is zero in a usual row. Side fields lie before the row's first word, and are neither
+   * loaded, cleared nor checked until one is set.
+   */
+  public Field sideBits(int count) {
+    if (count > sideBitsLeft) {
+      sideWords++;
+      sideBitsLeft = Long.SIZE;
+    }
+    sideBitsLeft -= count;
+    return new Field(-sideWords, sideBitsLeft, -1L >>> (Long.SIZE - count));
+  }
 
-public Field sideWord() {
-return sideBits(Long.SIZE);
-}
+  public Field sideWord() {
+    return sideBits(Long.SIZE);
+  }
 
-public Field sideMoment() {
-return sideBits(MOMENT_BITS);
-}
+  public Field sideMoment() {
+    return sideBits(MOMENT_BITS);
+  }
 
-public Wide sideWide() {
-sideWords += 4;
-sideBitsLeft = 0;
-return new Wide(-sideWords);
-}
+  public Wide sideWide() {
+    sideWords += 4;
+    sideBitsLeft = 0;
+    return new Wide(-sideWords);
+  }
 
-public int sideWords() {
-return sideWords;
-}
+  public int sideWords() {
+    return sideWords;
+  }
 
-public int words() {
+  public int words() {
     return words;
   }
 }

@@ -31,8 +31,9 @@ public final class Rows<A> {
   private final int fieldWords;
   private final int sideWords;
 
-/** Of the fields and their checksum. */
-private final int width;
+  /** Of the fields and their checksum. */
+  private final int width;
+
   private long[][] pages = {};
   private @Nullable Object[][] objects = {};
   private boolean[] shared = {};
@@ -53,15 +54,15 @@ private final int width;
   private final CheckedNumber size = new CheckedNumber();
 
   public Rows(int fieldWords) {
-this(fieldWords, 0);
-}
+    this(fieldWords, 0);
+  }
 
-/** As {@link RowLayout#sideWords}. */
-public Rows(int fieldWords, int sideWords) {
-this.fieldWords = fieldWords;
-this.sideWords = sideWords;
-this.width = fieldWords == 0 ? 0 : fieldWords + 1;
-}
+  /** As {@link RowLayout#sideWords}. */
+  public Rows(int fieldWords, int sideWords) {
+    this.fieldWords = fieldWords;
+    this.sideWords = sideWords;
+    this.width = fieldWords == 0 ? 0 : fieldWords + 1;
+  }
 
   public int size() {
     return size.asInt();
@@ -228,8 +229,8 @@ this.width = fieldWords == 0 ? 0 : fieldWords + 1;
   }
 
   static int startOf(int slot, int width, int sideWords) {
-return (slot & (PAGE_ROWS - 1)) * (sideWords + width) + sideWords;
-}
+    return (slot & (PAGE_ROWS - 1)) * (sideWords + width) + sideWords;
+  }
 
   static void verify(long[] page, int start, int fieldWords, int sideWords, int slot) {
     // A row that has been removed may have lost its page.
@@ -239,11 +240,11 @@ return (slot & (PAGE_ROWS - 1)) * (sideWords + width) + sideWords;
         sum += weigh(word, page[start + word]);
       }
       if (sideWords > 0 && page[start] < 0) {
-for (int word = -sideWords; word < 0; word++) {
-sum += weigh(word, page[start + word]);
-}
-}
-Damage.check(sum == page[start + fieldWords], "a row");
+        for (int word = -sideWords; word < 0; word++) {
+          sum += weigh(word, page[start + word]);
+        }
+      }
+      Damage.check(sum == page[start + fieldWords], "a row");
     }
   }
 

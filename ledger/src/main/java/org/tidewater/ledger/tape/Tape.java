@@ -1,10 +1,10 @@
 package org.tidewater.ledger.tape;
 
-import org.tidewater.ledger.table.Rows;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.tidewater.ledger.table.CheckedNumber;
 import org.tidewater.ledger.table.Damage;
+import org.tidewater.ledger.table.Rows;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -49,8 +49,8 @@ public final class Tape {
 
   /** Returns the page on which the record starts. */
   public long append(ByteWriter record) {
-return appendInParts(record.array(), record.size());
-}
+    return appendInParts(record.array(), record.size());
+  }
 
   /**
    * Gives a writer for the next record, which is to be passed to {@link #finish} before anything
@@ -85,28 +85,28 @@ return appendInParts(record.array(), record.size());
   }
 
   private long appendInParts(byte[] record, int size) {
-checkAll();
-length.clear();
-Compact.writeNumber(size, length);
-if (pageFor(size) != tailPage) {
-put(new byte[payloadBytes - used], payloadBytes - used);
-}
-long page = tailPage;
-noteRecord();
-put(length.array(), length.size());
-put(record, size);
-return page;
-}
+    checkAll();
+    length.clear();
+    Compact.writeNumber(size, length);
+    if (pageFor(size) != tailPage) {
+      put(new byte[payloadBytes - used], payloadBytes - used);
+    }
+    long page = tailPage;
+    noteRecord();
+    put(length.array(), length.size());
+    put(record, size);
+    return page;
+  }
 
-/** Only starts the loads of where so many more bytes will go. */
-public long touch(int bytes) {
-long sum = 0;
-int end = Math.min(tail.length, Page.HEADER_BYTES + used + bytes);
-for (int at = Page.HEADER_BYTES + used; at < end; at += Rows.WORDS_A_LINE * Long.BYTES) {
-sum += tail[at];
-}
-return sum;
-}
+  /** Only starts the loads of where so many more bytes will go. */
+  public long touch(int bytes) {
+    long sum = 0;
+    int end = Math.min(tail.length, Page.HEADER_BYTES + used + bytes);
+    for (int at = Page.HEADER_BYTES + used; at < end; at += Rows.WORDS_A_LINE * Long.BYTES) {
+      sum += tail[at];
+    }
+    return sum;
+  }
 
   /**
    * Puts what has been appended under the checksum. To read each record just after writing it would
@@ -128,15 +128,15 @@ return sum;
   }
 
   private void put(byte[] bytes, int size) {
-for (int from = 0; from < size; ) {
-int count = Math.min(size - from, payloadBytes - used);
+    for (int from = 0; from < size; ) {
+      int count = Math.min(size - from, payloadBytes - used);
       int needed = Page.HEADER_BYTES + used + count + Integer.BYTES;
       if (needed > tail.length) {
         tail = Arrays.copyOf(tail, Math.min(pageBytes, needed * 2));
       }
       System.arraycopy(bytes, from, tail, Page.HEADER_BYTES + used, count);
-tailChecksum.update(bytes, from, count);
-from += count;
+      tailChecksum.update(bytes, from, count);
+      from += count;
       used += count;
       if (used == payloadBytes) {
         Page.seal(verifiedTail());

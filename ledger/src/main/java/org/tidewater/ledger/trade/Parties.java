@@ -1,6 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.context.Sweeps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -27,6 +26,7 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
+import org.tidewater.ledger.context.Sweeps;
 import org.tidewater.ledger.feed.Feeds;
 import org.tidewater.ledger.funding.InstructionClaimants;
 import org.tidewater.ledger.funding.Readiness;
@@ -87,7 +87,7 @@ public final class Parties {
   private final Context context;
   private final Book book;
   private final Archive archive;
-private final Journal journal;
+  private final Journal journal;
   private final Credentials credentials;
   private final Parents parents;
   private final InstructionTable table;
@@ -131,7 +131,7 @@ private final Journal journal;
     this.context = context;
     this.book = book;
     this.archive = archive;
-this.journal = journal;
+    this.journal = journal;
     credentials = new Credentials(context, this::hasInstructed);
     Oversight oversight =
         new Oversight(context, journal, credentials, this::isSoAlready, this::reception);
@@ -156,8 +156,7 @@ this.journal = journal;
         new Pacer(
             context, table, lag, (order, nowMillis) -> naming().noteWaitMillis(order, nowMillis));
     gate = new StartGate(context, table, relays, lag, pacer, driver);
-    Days days =
-        new Days(context, book, journal, timers, slot -> naming().matching().isBound(slot));
+    Days days = new Days(context, book, journal, timers, slot -> naming().matching().isBound(slot));
     wakeups = new Wakeups(context, table, timers, days, sweeps);
     heardDates = new HeardDates(context, table);
     Sweep byScale = sweeps.newSweep();
@@ -367,8 +366,8 @@ this.journal = journal;
 
     @Override
     public void touch(int party) {
-Parties.this.touch(table.at(party));
-}
+      Parties.this.touch(table.at(party));
+    }
 
     @Override
     public Allegements allegements() {
@@ -417,7 +416,8 @@ Parties.this.touch(table.at(party));
   }
 
   public PartyLookahead lookahead(HoldingLookahead holdings, int most) {
-    return new PartyLookahead(table, timers, naming.matching(), archive, journal, holdings, context, allocator, most);
+    return new PartyLookahead(
+        table, timers, naming.matching(), archive, journal, holdings, context, allocator, most);
   }
 
   /** Brings the book's expected and promised figures up to date, for a read. */
@@ -472,9 +472,9 @@ Parties.this.touch(table.at(party));
 
   public void runTimers() {
     if (sweeps.isAnyUnderWay()) {
-wakeups.runTimers();
-rescaling.runTimers();
-}
+      wakeups.runTimers();
+      rescaling.runTimers();
+    }
     revocations.runTimers();
     gate.runCrowds();
     timers.fire(advance);

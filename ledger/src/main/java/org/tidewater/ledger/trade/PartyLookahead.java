@@ -1,7 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.posting.Journal;
-import org.tidewater.ledger.matching.Matching;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.attempt.AttemptRow.Giving;
 import org.tidewater.ledger.book.HoldingLookahead;
@@ -14,6 +12,8 @@ import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.InstructionTable;
 import org.tidewater.ledger.instruction.InstructionTimers;
 import org.tidewater.ledger.liquidity.Allocator;
+import org.tidewater.ledger.matching.Matching;
+import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.relay.RecordLookahead;
 import org.tidewater.ledger.table.Digests;
 import org.tidewater.protocol.value.Direction;
@@ -26,16 +26,16 @@ public final class PartyLookahead implements RecordLookahead.Owners {
   private final InstructionTable table;
   private final InstructionTimers timers;
   private final Matching matching;
-private final Archive archive;
-private final Journal journal;
+  private final Archive archive;
+  private final Journal journal;
   private final HoldingLookahead holdings;
   private final RecentCredits recentCredits;
   private final int[] slots;
 
   /** Whether each will book a leg, and whether that is the one which it receives. */
-private final boolean[] posts;
+  private final boolean[] posts;
 
-private final boolean[] receives;
+  private final boolean[] receives;
 
   private final Digests references;
   private final Digests hashes;
@@ -45,20 +45,24 @@ private final boolean[] receives;
 
   PartyLookahead(
       InstructionTable table,
-      InstructionTimers timers, Matching matching, Archive archive, Journal journal, HoldingLookahead holdings,
+      InstructionTimers timers,
+      Matching matching,
+      Archive archive,
+      Journal journal,
+      HoldingLookahead holdings,
       Context context,
       Allocator allocator,
       int most) {
     this.table = table;
     this.timers = timers;
     this.matching = matching;
-this.archive = archive;
-this.journal = journal;
+    this.archive = archive;
+    this.journal = journal;
     this.holdings = holdings;
     recentCredits = context.recentCredits();
     slots = new int[most];
     posts = new boolean[most];
-receives = new boolean[most];
+    receives = new boolean[most];
     references = new Digests(most);
     hashes = new Digests(most);
     archived = new Digests(2 * most);
@@ -69,14 +73,14 @@ receives = new boolean[most];
   @Override
   public void told(int slot) {
     posts[size] = false;
-receives[size] = false;
+    receives[size] = false;
     slots[size++] = slot;
   }
 
   @Override
   public void posted(int slot, Direction direction) {
     posts[size] = true;
-receives[size] = direction == Direction.IN;
+    receives[size] = direction == Direction.IN;
     slots[size++] = slot;
   }
 
@@ -118,44 +122,45 @@ receives[size] = direction == Direction.IN;
       sum += posts[i] ? table.rows().attached(slots[i]).touch() : 0;
     }
     long seen = 0;
-int ending = 0;
-int posting = 0;
+    int ending = 0;
+    int posting = 0;
     for (int i = 0; i < size; i++) {
       InstructionRow row = table.at(slots[i]);
       noteHolding(row, receives[i] ? Direction.IN : Direction.OUT, posts[i]);
-if (posts[i]) {
-posting++;
-sum += journal.touch(row.hash());
+      if (posts[i]) {
+        posting++;
+        sum += journal.touch(row.hash());
         // A bit that another party set costs only a needless load.
         if (row.isBooked(Direction.IN)
             || row.isBooked(Direction.OUT)
             || (seen & 1L << slots[i]) != 0) {
           noteKeys(row.referenceDigest(), row.archiveKey(), row.hash());
-slots[ending++] = row.slot();
+          slots[ending++] = row.slot();
         }
         seen |= 1L << slots[i];
       }
     }
     size = ending;
-return sum + recentCredits.touchKeys(credited) + journal.touchLines(posting);
+    return sum + recentCredits.touchKeys(credited) + journal.touchLines(posting);
   }
 
   private void noteHolding(InstructionRow row, Direction leg, boolean isPosted) {
-if (row.has(leg) && (isPosted || row.giving() == Giving.OPEN)) {
-holdings.note(row.firstAccount(leg), row.asset(leg), !isPosted || leg == Direction.IN);
-}
-if (leg == Direction.IN) {
-credited.add(recentCredits.digestOf(row.asset(leg)));
-}
-}
+    if (row.has(leg) && (isPosted || row.giving() == Giving.OPEN)) {
+      holdings.note(row.firstAccount(leg), row.asset(leg), !isPosted || leg == Direction.IN);
+    }
+    if (leg == Direction.IN) {
+      credited.add(recentCredits.digestOf(row.asset(leg)));
+    }
+  }
 
   /** For those that will book their last leg. It forgets them all. */
   public long loadEndings() {
     long sum = 0;
-while (size > 0) {
-sum += matching.touch(slots[--size]);
-}
-return sum + table.touch(references, hashes)
+    while (size > 0) {
+      sum += matching.touch(slots[--size]);
+    }
+    return sum
+        + table.touch(references, hashes)
         + archive.touchNewest(archived)
         + recentCredits.touchRows(credited);
   }

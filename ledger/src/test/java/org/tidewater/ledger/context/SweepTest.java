@@ -15,8 +15,8 @@ class SweepTest {
   @Test
   void itVisitsAFewAtATimeAndGoesOnAtAReplicaWithOtherSlots() {
     Sweeps sweeps = new Sweeps(slot -> slot + 1);
-Sweep sweep = sweeps.newSweep();
-IntStream.range(0, ROWS).forEach(sweeps::add);
+    Sweep sweep = sweeps.newSweep();
+    IntStream.range(0, ROWS).forEach(sweeps::add);
     List<Integer> visited = new ArrayList<>();
     sweep.start();
     sweep.run(5, slot -> visited.add(slot + 1));
@@ -27,8 +27,8 @@ IntStream.range(0, ROWS).forEach(sweeps::add);
     sweeps.remove(gone - 1);
     List<Integer> left = IntStream.rangeClosed(1, ROWS).filter(n -> n != gone).boxed().toList();
     Sweeps elsewhere = new Sweeps(slot -> ROWS - slot);
-Sweep restored = elsewhere.newSweep();
-left.forEach(number -> elsewhere.add(ROWS - number));
+    Sweep restored = elsewhere.newSweep();
+    left.forEach(number -> elsewhere.add(ROWS - number));
     ByteWriter stored = new ByteWriter();
     sweeps.section("sweep").freezer().get().writeTo(stored);
     elsewhere.section("sweep").restorer().accept(new ByteReader(stored.toArray()));

@@ -1,7 +1,7 @@
 package org.tidewater.ledger.table;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
 import java.util.BitSet;
@@ -46,60 +46,67 @@ class TableTest {
   }
 
   private static final class SidedCell extends Row {
-static final RowLayout LAYOUT = RowLayout.withSide();
-static final List<RowLayout.Field> FIELDS = List.of(LAYOUT.moment(), LAYOUT.sideMoment(), LAYOUT.sideBits(9), LAYOUT.word(), LAYOUT.sideWord());
+    static final RowLayout LAYOUT = RowLayout.withSide();
+    static final List<RowLayout.Field> FIELDS =
+        List.of(
+            LAYOUT.moment(),
+            LAYOUT.sideMoment(),
+            LAYOUT.sideBits(9),
+            LAYOUT.word(),
+            LAYOUT.sideWord());
 
-SidedCell(Rows<?> rows, int slot) {
-super(rows, slot, LAYOUT.words(), LAYOUT.sideWords());
-}
+    SidedCell(Rows<?> rows, int slot) {
+      super(rows, slot, LAYOUT.words(), LAYOUT.sideWords());
+    }
 
-@Override
-protected int sideWords() {
-return LAYOUT.sideWords();
-}
-}
+    @Override
+    protected int sideWords() {
+      return LAYOUT.sideWords();
+    }
+  }
 
-private final Random random = new Random(1);
+  private final Random random = new Random(1);
 
   @Test
-void aSideFieldReadsAsSetWhateverAnEarlierRowLeftThere() {
-Rows<Void> rows = new Rows<>(SidedCell.LAYOUT.words(), SidedCell.LAYOUT.sideWords());
-NavigableMap<Integer, long[]> plain = new TreeMap<>();
-for (int step = 0; step < 20_000; step++) {
-Integer some = plain.ceilingKey(random.nextInt(100));
-if (some == null) {
-plain.put(rows.add(), new long[SidedCell.FIELDS.size()]);
-} else if (random.nextInt(4) == 0) {
-rows.remove(some);
-plain.remove(some);
-} else {
-int place = random.nextInt(SidedCell.FIELDS.size());
-RowLayout.Field field = SidedCell.FIELDS.get(place);
-long value = random.nextBoolean() ? 0 : random.nextLong() & field.mask();
-new SidedCell(rows, some).set(field, value);
-plain.ceilingEntry(some).getValue()[place] = value;
-assertThat(SidedCell.FIELDS.stream().mapToLong(new SidedCell(rows, some)::get).toArray()).isEqualTo(plain.get(some));
-}
-}
-}
+  void aSideFieldReadsAsSetWhateverAnEarlierRowLeftThere() {
+    Rows<Void> rows = new Rows<>(SidedCell.LAYOUT.words(), SidedCell.LAYOUT.sideWords());
+    NavigableMap<Integer, long[]> plain = new TreeMap<>();
+    for (int step = 0; step < 20_000; step++) {
+      Integer some = plain.ceilingKey(random.nextInt(100));
+      if (some == null) {
+        plain.put(rows.add(), new long[SidedCell.FIELDS.size()]);
+      } else if (random.nextInt(4) == 0) {
+        rows.remove(some);
+        plain.remove(some);
+      } else {
+        int place = random.nextInt(SidedCell.FIELDS.size());
+        RowLayout.Field field = SidedCell.FIELDS.get(place);
+        long value = random.nextBoolean() ? 0 : random.nextLong() & field.mask();
+        new SidedCell(rows, some).set(field, value);
+        plain.ceilingEntry(some).getValue()[place] = value;
+        assertThat(SidedCell.FIELDS.stream().mapToLong(new SidedCell(rows, some)::get).toArray())
+            .isEqualTo(plain.get(some));
+      }
+    }
+  }
 
-@Test
-void damageToASideThatIsInUseIsNoticed() {
-Rows<Void> rows = new Rows<>(SidedCell.LAYOUT.words(), SidedCell.LAYOUT.sideWords());
-int slot = rows.add();
-new SidedCell(rows, slot).set(SidedCell.FIELDS.getLast(), 7);
+  @Test
+  void damageToASideThatIsInUseIsNoticed() {
+    Rows<Void> rows = new Rows<>(SidedCell.LAYOUT.words(), SidedCell.LAYOUT.sideWords());
+    int slot = rows.add();
+    new SidedCell(rows, slot).set(SidedCell.FIELDS.getLast(), 7);
 
-for (int word = 0; word <= SidedCell.LAYOUT.sideWords() + SidedCell.LAYOUT.words(); word++) {
-for (int bit = 0; bit < Long.SIZE; bit++) {
-rows.pageOf(slot)[word] ^= 1L << bit;
-assertThatThrownBy(() -> new SidedCell(rows, slot)).isInstanceOf(DamagedMemoryError.class);
-rows.pageOf(slot)[word] ^= 1L << bit;
-}
-}
-}
+    for (int word = 0; word <= SidedCell.LAYOUT.sideWords() + SidedCell.LAYOUT.words(); word++) {
+      for (int bit = 0; bit < Long.SIZE; bit++) {
+        rows.pageOf(slot)[word] ^= 1L << bit;
+        assertThatThrownBy(() -> new SidedCell(rows, slot)).isInstanceOf(DamagedMemoryError.class);
+        rows.pageOf(slot)[word] ^= 1L << bit;
+      }
+    }
+  }
 
-@Test
-void aFrozenCopyKeepsItsMomentWhileRowsComeAndGo() {
+  @Test
+  void aFrozenCopyKeepsItsMomentWhileRowsComeAndGo() {
     Rows<String> rows = new Rows<>(Cell.LAYOUT.words());
     NavigableMap<Integer, Long> plain = new TreeMap<>();
     Map<Rows<String>, Map<Integer, Long>> moments = new LinkedHashMap<>();

@@ -29,15 +29,13 @@ public final class Hasher {
     return HashLock.at(buffer.array(), BLOCK_BYTES);
   }
 
-  
-
   /** The hash of an array's first bytes. */
-public Secret secretOf(byte[] bytes, int length) {
-digest(bytes, length);
-return new Secret(word(0), word(1), word(2), word(3));
-}
+  public Secret secretOf(byte[] bytes, int length) {
+    digest(bytes, length);
+    return new Secret(word(0), word(1), word(2), word(3));
+  }
 
-public long firstWordOfHash(byte[] bytes) {
+  public long firstWordOfHash(byte[] bytes) {
     digest(bytes, bytes.length);
     return word(0);
   }

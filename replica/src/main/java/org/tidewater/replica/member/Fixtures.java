@@ -1,7 +1,7 @@
 package org.tidewater.replica.member;
 
-import java.lang.invoke.VarHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.lang.ref.SoftReference;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -39,21 +39,32 @@ public final class Fixtures {
   private static final int MOST_OBJECTS = 1_500;
 
   /** A usual entry asks these at most whether they have work, so what they hold is left out. */
-public static final Set<String> SELDOM_USED =
-Set.of("Gazette", "Level", "Merge", "Rebuild", "Searches", "Suspense", "Timers", "UsedAttempts");
+  public static final Set<String> SELDOM_USED =
+      Set.of(
+          "Gazette", "Level", "Merge", "Rebuild", "Searches", "Suspense", "Timers", "UsedAttempts");
 
-/** A {@link Field} would have code made and compiled for it alone, which costs more than it saves. */
-private static final ClassValue<VarHandle[]> FIELDS =
-new ClassValue<>() {
-@Override
-protected VarHandle[] computeValue(Class<?> type) {
-boolean isPart = type.getName().startsWith("org.tidewater.ledger.") || type.getName().startsWith("org.tidewater.protocol.");
-return Arrays.stream(isPart && !SELDOM_USED.contains(type.getSimpleName()) ? type.getDeclaredFields() : new Field[0])
-.filter(field -> !Modifier.isStatic(field.getModifiers()) && !field.getType().isPrimitive() && field.getType() != type)
-.map(Fixtures::handleOn)
-.toArray(VarHandle[]::new);
-}
-};
+  /**
+   * A {@link Field} would have code made and compiled for it alone, which costs more than it saves.
+   */
+  private static final ClassValue<VarHandle[]> FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected VarHandle[] computeValue(Class<?> type) {
+          boolean isPart =
+              type.getName().startsWith("org.tidewater.ledger.")
+                  || type.getName().startsWith("org.tidewater.protocol.");
+          return Arrays.stream(
+                  isPart && !SELDOM_USED.contains(type.getSimpleName())
+                      ? type.getDeclaredFields()
+                      : new Field[0])
+              .filter(field ->
+                  !Modifier.isStatic(field.getModifiers())
+                      && !field.getType().isPrimitive()
+                      && field.getType() != type)
+              .map(Fixtures::handleOn)
+              .toArray(VarHandle[]::new);
+        }
+      };
 
   private SoftReference<Object[]> listed = new SoftReference<>(new Object[0]);
   private long entries;
@@ -78,47 +89,50 @@ return Arrays.stream(isPart && !SELDOM_USED.contains(type.getSimpleName()) ? typ
   }
 
   private static VarHandle handleOn(Field field) {
-try {
-return MethodHandles.privateLookupIn(field.getDeclaringClass(), MethodHandles.lookup()).unreflectVarHandle(field);
-} catch (IllegalAccessException e) {
-throw new IllegalStateException("a ledger's classes are in no named module", e);
-}
-}
+    try {
+      return MethodHandles.privateLookupIn(field.getDeclaringClass(), MethodHandles.lookup())
+          .unreflectVarHandle(field);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("a ledger's classes are in no named module", e);
+    }
+  }
 
-public static List<Object> of(Object ledger) {
-List<Object> found = new ArrayList<>();
-visit(ledger, Collections.newSetFromMap(new IdentityHashMap<>(MOST_OBJECTS)), found);
-return found;
-}
+  public static List<Object> of(Object ledger) {
+    List<Object> found = new ArrayList<>();
+    visit(ledger, Collections.newSetFromMap(new IdentityHashMap<>(MOST_OBJECTS)), found);
+    return found;
+  }
 
   private static void visit(@Nullable Object one, Set<Object> seen, List<Object> found) {
-if (one == null || one instanceof Enum<?> || found.size() == MOST_OBJECTS
-|| (one.getClass().isArray() && !isWorthLoading(Array.getLength(one)))
-|| !seen.add(one)) {
-return;
-}
-found.add(one);
-for (VarHandle field : FIELDS.get(one.getClass())) {
-visit((Object) field.get(one), seen, found);
-}
-if (one instanceof Object[] array) {
-visitAll(Arrays.asList(array), seen, found);
-} else if (one instanceof List<?> list) {
-visitAll(list, seen, found);
-} else if (one instanceof Map<?, ?> map && !map.isEmpty()) {
-visitAll(map.values(), seen, found);
-}
-}
+    if (one == null
+        || one instanceof Enum<?>
+        || found.size() == MOST_OBJECTS
+        || (one.getClass().isArray() && !isWorthLoading(Array.getLength(one)))
+        || !seen.add(one)) {
+      return;
+    }
+    found.add(one);
+    for (VarHandle field : FIELDS.get(one.getClass())) {
+      visit((Object) field.get(one), seen, found);
+    }
+    if (one instanceof Object[] array) {
+      visitAll(Arrays.asList(array), seen, found);
+    } else if (one instanceof List<?> list) {
+      visitAll(list, seen, found);
+    } else if (one instanceof Map<?, ?> map && !map.isEmpty()) {
+      visitAll(map.values(), seen, found);
+    }
+  }
 
-private static boolean isWorthLoading(int arrayLength) {
-return arrayLength > 0 && arrayLength <= MOST_ARRAY_LENGTH;
-}
+  private static boolean isWorthLoading(int arrayLength) {
+    return arrayLength > 0 && arrayLength <= MOST_ARRAY_LENGTH;
+  }
 
-private static void visitAll(Collection<?> members, Set<Object> seen, List<Object> found) {
-if (members.size() <= MOST_MEMBERS) {
-for (Object member : members) {
-visit(member, seen, found);
-}
-}
-}
+  private static void visitAll(Collection<?> members, Set<Object> seen, List<Object> found) {
+    if (members.size() <= MOST_MEMBERS) {
+      for (Object member : members) {
+        visit(member, seen, found);
+      }
+    }
+  }
 }
