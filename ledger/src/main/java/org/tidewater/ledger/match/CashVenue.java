@@ -32,6 +32,7 @@ import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 
 /** C. It opens each attempt, and its log decides, once, whether that attempt settles. */
@@ -313,7 +314,7 @@ public final class CashVenue implements Venue {
 
   @Override
   public VenueLookahead lookahead(HoldingLookahead holdings, int mostMessages) {
-    return new VenueLookahead(relay, matcher, holdings, mostMessages);
+    return new VenueLookahead(Tree.CASH, relay, matcher, holdings, mostMessages);
   }
 
   @Override

@@ -24,6 +24,7 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
@@ -207,7 +208,7 @@ public final class SecuritiesVenue implements Venue {
 
   @Override
   public VenueLookahead lookahead(HoldingLookahead holdings, int mostMessages) {
-    return new VenueLookahead(relay, matcher, holdings, mostMessages);
+    return new VenueLookahead(Tree.SECURITIES, relay, matcher, holdings, mostMessages);
   }
 
   @Override

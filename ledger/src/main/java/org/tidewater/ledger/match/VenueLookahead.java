@@ -10,6 +10,7 @@ import org.tidewater.ledger.table.Index;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageView;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.value.HashLock;
 
 /** Loads what some messages are about to need at a root. One search finds both sides of a lock. */
@@ -22,6 +23,9 @@ public final class VenueLookahead {
   private final UsedAttempts used;
   private final Decisions decisions;
   private final HoldingLookahead holdings;
+
+  /** Its holdings are few, and stay in the cache. The depository has hardly any decisions. */
+  private final boolean isCash;
 
   // Of each message.
   private final long[] digests;
@@ -38,7 +42,8 @@ public final class VenueLookahead {
   private final int[] slots;
   private final boolean[] isPosted;
 
-  VenueLookahead(Relay relay, Matcher matcher, HoldingLookahead holdings, int mostMessages) {
+  VenueLookahead(Tree tree, Relay relay, Matcher matcher, HoldingLookahead holdings, int mostMessages) {
+    this.isCash = tree == Tree.CASH;
     this.relay = relay;
     this.records = relay.records();
     this.used = matcher.used();
@@ -60,7 +65,9 @@ public final class VenueLookahead {
       newRecords++;
       attemptSets[locks] = used.indexOf(message.cutoffMillis());
       attempts[locks++] = used.digestOf(message.hash(), message.cutoffMillis());
-      relay.noteOmnibus(sender.number(), message.asset(), holdings);
+      if (!isCash) {
+        relay.noteOmnibus(sender.number(), message.asset(), holdings);
+      }
     }
   }
 
@@ -87,7 +94,11 @@ public final class VenueLookahead {
     for (int i = 0; i < found; i++) {
       sum += records.rows().touch(slots[i]);
     }
-    sum += loadBesideRecords(found);
+    if (isCash) {
+      sum += loadDecisions(found);
+    } else {
+      noteHoldings(found);
+    }
     messages = 0;
     newRecords = 0;
     locks = 0;
@@ -95,15 +106,12 @@ public final class VenueLookahead {
   }
 
   private long loadKeys() {
-    long sum = 0;
-    for (int i = 0; i < messages; i++) {
-      sum += records.index().touch(digests[i]);
-    }
+    long sum = records.index().touch(digests, messages);
     for (int i = 0; i < locks; i++) {
       Index set = attemptSets[i];
       sum += set == null ? 0 : set.touch(attempts[i]);
     }
-    return sum + records.rows().touchFree(newRecords) + decisions.touchFree(locks);
+    return sum + records.rows().touchFree(newRecords) + (isCash ? decisions.touchFree(locks) : 0);
   }
 
   private int findRecords() {
@@ -122,21 +130,21 @@ public final class VenueLookahead {
     return found;
   }
 
-  private long loadBesideRecords(int found) {
-    int decided = 0;
-    for (int i = 0; i < found; i++) {
-      OpenRecord record = records.at(slots[i]);
-      if (isPosted[i] && !record.isOwn()) {
-        relay.noteOmnibus(record.holderSlot(), record.asset(), holdings);
-      }
-      if (record.decisionSlot() != Rows.NONE) {
-        slots[decided++] = record.decisionSlot();
-      }
-    }
+  private long loadDecisions(int found) {
     long sum = 0;
-    for (int i = 0; i < decided; i++) {
-      sum += decisions.touch(slots[i]);
+    for (int i = 0; i < found; i++) {
+      int slot = OpenRecord.decisionSlot(records.rows(), slots[i]);
+      sum += slot == Rows.NONE ? 0 : decisions.touch(slot);
     }
     return sum;
+  }
+
+  private void noteHoldings(int found) {
+    Rows<Void> rows = records.rows();
+    for (int i = 0; i < found; i++) {
+      if (isPosted[i] && !OpenRecord.isOwn(rows, slots[i])) {
+        relay.noteOmnibus(OpenRecord.holderSlot(rows, slots[i]), OpenRecord.asset(rows, slots[i]), holdings);
+      }
+    }
   }
 }

@@ -283,15 +283,19 @@ public final class OpenRecord extends Row {
 
   // For a lookahead, which needs no handle and no check for damage.
 
-  static boolean isOwn(Rows<Void> rows, int slot) {
+  public static boolean isOwn(Rows<Void> rows, int slot) {
     return rows.peek(slot, OWN) != 0;
   }
 
-  static int holderSlot(Rows<Void> rows, int slot) {
+  public static int holderSlot(Rows<Void> rows, int slot) {
     return (int) rows.peek(slot, HOLDER);
   }
 
-  static Asset asset(Rows<Void> rows, int slot) {
+  public static int decisionSlot(Rows<Void> rows, int slot) {
+    return rows.peek(slot, VENUE) != 0 ? (int) rows.peek(slot, DECISION) - 1 : Rows.NONE;
+  }
+
+  public static Asset asset(Rows<Void> rows, int slot) {
     return new Asset(rows.peek(slot, ASSET));
   }
 
