@@ -54,6 +54,8 @@ public final class GroupMember {
   private final Pact pact;
   private final CrossCheck crossCheck;
   private final AppliedLog log;
+  private final int sliceBytes;
+  private final Runnable wake;
   private final Confirmation confirmation;
   private final Copies copies;
   private final Gate gate;
@@ -78,6 +80,8 @@ public final class GroupMember {
       Listener listener,
       Runnable wake) {
     this.config = config;
+    this.wake = wake;
+    this.sliceBytes = host.tuning().sliceBytes();
     this.observer = ports.observer();
 
     RandomGenerator random = ports.randomness().stream("member/" + config.name());
@@ -194,7 +198,14 @@ public final class GroupMember {
         catchUp.startFetch(peer);
       }
     } else if (!isFollowing()) {
-      log.applyCommitted();
+      applySlice();
+    }
+  }
+
+  private void applySlice() {
+    log.applySlice();
+    if (log.awaitsSlice()) {
+      wake.run();
     }
   }
 
@@ -222,7 +233,7 @@ public final class GroupMember {
     confirmation.synced(position);
     boolean committed = raft().synced(position);
     if (committed) {
-      log.applyCommitted();
+      applySlice();
     }
     return committed;
   }
@@ -247,8 +258,9 @@ public final class GroupMember {
       return;
     }
     raft().runTimers(nowMillis, admission.mayStand(nowMillis));
+    log.beginSlice(sliceBytes);
     if (!isFollowing()) {
-      log.applyCommitted();
+      log.applySlice();
     }
     confirmation.step(nowMillis, readyLeader());
     gate.step(nowMillis, readyLeader());
@@ -295,7 +307,7 @@ public final class GroupMember {
 
   /** Whether {@link #applyCommitted} has work that should wait no longer. */
   public boolean hasUnapplied() {
-    return log.isDue();
+    return !log.awaitsSlice() && log.isDue();
   }
 
   /** Stops after the entry that brings their size to {@code enoughBytes}, and returns that size. */
