@@ -43,7 +43,7 @@ final class MockMarket {
   private static final int ASSETS_A_CALL = 500;
 
   /** What one step came to. A wait leaves out the pauses that the mocks make on purpose. */
-  record Tally(Histogram settledWaitMillis, long refunded) {}
+  record Tally(Histogram settledWaitMillis, long refundedBids, long refundedSales) {}
 
   private record Open(
       RootTrade trade,
@@ -63,7 +63,8 @@ final class MockMarket {
   private final Queue<Open> unbid = new ArrayDeque<>();
   private final Queue<Locked> unsold = new ConcurrentLinkedQueue<>();
   private final Recorder waits = new Recorder(3);
-  private final AtomicLong refunded = new AtomicLong();
+  private final AtomicLong refundedBids = new AtomicLong();
+  private final AtomicLong refundedSales = new AtomicLong();
   private final RandomGenerator random = new SplittableRandom();
 
   private List<MockChild> children(String kind, LedgerName root, int count) {
@@ -127,7 +128,8 @@ final class MockMarket {
   /** It begins no trade while half a second's worth are open, since more would only queue. */
   Tally offer(int rate, int seconds) {
     waits.reset();
-    refunded.set(0);
+    refundedBids.set(0);
+    refundedSales.set(0);
     long startMillis = System.currentTimeMillis();
     long due = 0;
     for (long now = startMillis;
@@ -141,7 +143,7 @@ final class MockMarket {
       carryOn(now);
       LockSupport.parkNanos(1_000_000);
     }
-    return new Tally(waits.getIntervalHistogram(), refunded.get());
+    return new Tally(waits.getIntervalHistogram(), refundedBids.get(), refundedSales.get());
   }
 
   private void begin(long nowMillis) {
@@ -198,7 +200,7 @@ final class MockMarket {
         HashLock hash = refund.attempt().hash();
         Open one = open.remove(hash);
         if (one != null) {
-          refunded.incrementAndGet();
+          (refund.tree() == Tree.CASH ? refundedBids : refundedSales).incrementAndGet();
           one.sellerBank().tell(new Message.Withdraw(Tree.CASH, hash));
           one.buyerCustodian().tell(new Message.Withdraw(Tree.SECURITIES, hash));
         }

@@ -71,14 +71,15 @@ record ProcessUse(long loopNanos, long queuedNanos, long processNanos, long sent
     return sent;
   }
 
-  /** For each of so many trades, since an earlier reading. */
-  String describe(ProcessUse before, long trades) {
+  /** For each of so many trades, since a reading so many seconds earlier. */
+  String describe(ProcessUse before, long trades, int seconds) {
     return String.format(
         Locale.ROOT,
-        "%8.2f %8.2f %8.2f %8d",
+        "%8.2f %8.2f %8.2f %8d %8.0f",
         (loopNanos - before.loopNanos) / 1e3 / trades,
         (queuedNanos - before.queuedNanos) / 1e3 / trades,
         (processNanos - before.processNanos) / 1e3 / trades,
-        (sentBytes - before.sentBytes) / trades);
+        (sentBytes - before.sentBytes) / trades,
+ (loopNanos - before.loopNanos) / 1e7 / seconds);
   }
 }

@@ -140,17 +140,19 @@ public final class RootLoad extends Subcommand {
     PrintWriter out = out();
     out.printf(
         Locale.ROOT,
-        "Offered %,d a second: settled %,d a second, with %,d refunded; p50 %d ms, p99 %d ms%n",
+        "Offered %,d a second: settled %,d a second, with %,d bids and %,d sales refunded;"
+ + " p50 %d ms, p99 %d ms%n",
         step.rate(),
         waits.getTotalCount() / step.seconds(),
-        tally.refunded(),
+        tally.refundedBids(),
+        tally.refundedSales(),
         waits.getValueAtPercentile(50),
         waits.getValueAtPercentile(99));
-    out.printf("  %-20s %8s %8s %8s %8s%n", "a trade", "loop us", "queued", "all us", "sent B");
+    out.printf("  %-20s %8s %8s %8s %8s %8s%n", "a trade", "loop us", "queued", "all us", "sent B", "loop %");
     for (int i = 0; i < roots.size() && waits.getTotalCount() > 0; i++) {
       out.printf(
           "  %-20s %s%n",
-          roots.get(i).name(), after.get(i).describe(before.get(i), waits.getTotalCount()));
+          roots.get(i).name(), after.get(i).describe(before.get(i), waits.getTotalCount(), step.seconds()));
     }
     out.flush();
   }
