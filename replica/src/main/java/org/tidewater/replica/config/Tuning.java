@@ -24,9 +24,4 @@ public record Tuning(int segmentBytes, long logBytes, int retainedEntries, int b
       throw new IllegalArgumentException("backlogRequests is at least 1");
     }
   }
-
-  /** After entries of this size, a leader applies no more until its next turn. */
-  public int sliceBytes() {
-    return segmentBytes / 32;
-  }
 }

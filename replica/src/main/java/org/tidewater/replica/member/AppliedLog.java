@@ -48,9 +48,6 @@ final class AppliedLog {
   private Position lastFilled;
   private LodgedWork lodged;
 
-  /** How many more bytes of entries a leader may apply before its next turn. */
-  private long sliceBytes;
-
   AppliedLog(
       RaftContext context,
       GroupMember.Listener listener,
@@ -95,36 +92,11 @@ final class AppliedLog {
   }
 
   long dueMillis(long nowMillis) {
-    return awaitsSlice() ? nowMillis : deferral.dueMillis(raft, nowMillis);
+    return deferral.dueMillis(raft, nowMillis);
   }
 
   void applyCommitted() {
     var _ = applyCommitted(Long.MAX_VALUE);
-  }
-
-  /**
-   * The same, but a leader stops at the end of its slice. If it applied all that had committed, it
-   * would propose nothing meanwhile, and then stand idle until the next entry had reached the disks.
-   */
-  void applySlice() {
-    if (isLeading()) {
-      sliceBytes -= applyCommitted(sliceBytes);
-    } else {
-      applyCommitted();
-    }
-  }
-
-  void beginSlice(long bytes) {
-    sliceBytes = bytes;
-  }
-
-  /** Whether a leader has left committed entries for its next turn. */
-  boolean awaitsSlice() {
-    return isLeading() && raft.log().hasCommitted();
-  }
-
-  private boolean isLeading() {
-    return raft.leader() == context.self() && applied.term() == raft.term();
   }
 
   long applyCommitted(long enoughBytes) {

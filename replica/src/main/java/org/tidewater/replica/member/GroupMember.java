@@ -54,8 +54,6 @@ public final class GroupMember {
   private final Pact pact;
   private final CrossCheck crossCheck;
   private final AppliedLog log;
-  private final int sliceBytes;
-  private final Runnable wake;
   private final Confirmation confirmation;
   private final Copies copies;
   private final Gate gate;
@@ -80,8 +78,6 @@ public final class GroupMember {
       Listener listener,
       Runnable wake) {
     this.config = config;
-    this.wake = wake;
-    this.sliceBytes = host.tuning().sliceBytes();
     this.observer = ports.observer();
 
     RandomGenerator random = ports.randomness().stream("member/" + config.name());
@@ -198,14 +194,7 @@ public final class GroupMember {
         catchUp.startFetch(peer);
       }
     } else if (!isFollowing()) {
-      applySlice();
-    }
-  }
-
-  private void applySlice() {
-    log.applySlice();
-    if (log.awaitsSlice()) {
-      wake.run();
+      log.applyCommitted();
     }
   }
 
@@ -233,7 +222,7 @@ public final class GroupMember {
     confirmation.synced(position);
     boolean committed = raft().synced(position);
     if (committed) {
-      applySlice();
+      log.applyCommitted();
     }
     return committed;
   }
@@ -258,9 +247,8 @@ public final class GroupMember {
       return;
     }
     raft().runTimers(nowMillis, admission.mayStand(nowMillis));
-    log.beginSlice(sliceBytes);
     if (!isFollowing()) {
-      log.applySlice();
+      log.applyCommitted();
     }
     confirmation.step(nowMillis, readyLeader());
     gate.step(nowMillis, readyLeader());
@@ -307,7 +295,7 @@ public final class GroupMember {
 
   /** Whether {@link #applyCommitted} has work that should wait no longer. */
   public boolean hasUnapplied() {
-    return !log.awaitsSlice() && log.isDue();
+    return log.isDue();
   }
 
   /** Stops after the entry that brings their size to {@code enoughBytes}, and returns that size. */
