@@ -23,6 +23,7 @@ public final class SimulatedVault implements Vault {
   }
 
   private sealed interface Waiting {
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
     record Note(LedgerName ledger, byte[] record, int needed) implements Waiting {}
 
     record Answer(Runnable done) implements Waiting {}
