@@ -18,6 +18,9 @@ final class Soundings {
 
   private static final int GAP_MILLIS = 250;
 
+  /** If the load was to blame after all, it follows the lead, which must not go round and round. */
+  private static final int STAY_MILLIS = 30_000;
+
   /** The followers must be this many times quicker with each other. */
   private static final int QUICKER = 4;
 
@@ -43,7 +46,8 @@ final class Soundings {
     this.lateForMillis = new long[context.size()];
   }
 
-  void elected() {
+  void elected(boolean wasInvited, long nowMillis) {
+    askMillis = nowMillis + (wasInvited ? STAY_MILLIS : 0);
     Arrays.fill(lateSinceMillis, NEVER);
     Arrays.fill(lateForMillis, 0);
     quickestMillis = NEVER;
@@ -61,9 +65,11 @@ final class Soundings {
     }
     lateSinceMillis[follower] = Math.min(lateSinceMillis[follower], nowMillis);
     lateForMillis[follower] = nowMillis - lateSinceMillis[follower];
-    if (nowMillis >= askMillis && isInDoubt(nowMillis)) {
+    if (nowMillis >= askMillis && isLate(follower)) {
       askMillis = nowMillis + GAP_MILLIS;
-      context.peers().send(follower, new Sounding(term, Sounding.Step.ASK, 0));
+      if (isInDoubt(nowMillis)) {
+        context.peers().send(follower, new Sounding(term, Sounding.Step.ASK, 0));
+      }
     }
   }
 

@@ -94,8 +94,8 @@ final class Successors {
   }
 
   void elected(int term, long nowMillis) {
-    soundings.elected();
     wasInvited = term == invitedTerm;
+    soundings.elected(wasInvited, nowMillis);
     electedMillis = nowMillis;
     staysUntilMillis = term == operatorsTerm ? nowMillis + OPERATORS_CHOICE_MILLIS : 0;
     fullSinceMillis = NEVER;

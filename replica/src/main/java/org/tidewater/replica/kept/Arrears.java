@@ -3,7 +3,8 @@ package org.tidewater.replica.kept;
 /**
  * How long a keeper has held its ledger up, less an allowance for each answer. Silence would not
  * show a keeper that answers all the time, and ever later. Only the time after an entry's commit
- * counts, so a keeper is not blamed for slowness that the replicas share.
+ * counts, and the commit's own time is allowed once more, so that a keeper is not blamed for
+ * slowness that the replicas share.
  */
 final class Arrears {
   /** One slow sync is ridden out, since giving a keeper up leaves the ledger uncovered. */
@@ -27,6 +28,7 @@ final class Arrears {
   private long sinceMillis = NEVER;
   private long index;
   private long round;
+  private long commitMillis;
 
   /** When it last saw that wait hold up an entry that was committed. */
   private long lookedMillis = NEVER;
@@ -48,7 +50,8 @@ final class Arrears {
     long waitedMillis = Math.max(0, nowMillis - sinceMillis);
     // One sync may release many answers, and only one of them ends the wait.
     if (sinceMillis != NEVER && heldIndex >= index && answeredRound >= round) {
-      millis = Math.max(0, millis - ALLOWANCE_MILLIS - distanceMillis);
+      millis = Math.max(0, millis - ALLOWANCE_MILLIS - distanceMillis - commitMillis);
+      commitMillis = 0;
       sinceMillis = NEVER;
       lookedMillis = NEVER;
     }
@@ -58,6 +61,7 @@ final class Arrears {
   /** A keeper that the ledger does not rely on is level again once it owes nothing. */
   void look(long appliedIndex, boolean isReliedOn, long nowMillis) {
     if (sinceMillis != NEVER && appliedIndex >= index) {
+      commitMillis = lookedMillis == NEVER ? nowMillis - sinceMillis : commitMillis;
       millis += Math.clamp(nowMillis - lookedMillis, 0, 2 * LOOK_MILLIS);
       millis = isReliedOn ? millis : Math.min(millis, LEVEL_MILLIS + ALLOWANCE_MILLIS);
       lookedMillis = nowMillis;

@@ -114,9 +114,11 @@ public final class Admission {
   /** Returns when more is due. */
   long endTurn(long nowMillis) {
     long due = comeback != null && mayLoad() ? comeback.step(nowMillis) : Long.MAX_VALUE;
-    reviewPact();
-    due = Math.min(due, pact.step(nowMillis));
-    warnIfStuck(nowMillis);
+    if (pact.wasEverNeeded()) {
+      reviewPact();
+      due = Math.min(due, pact.step(nowMillis));
+      warnIfStuck(nowMillis);
+    }
     if (!rejoin.isVoting()) {
       if (nowMillis >= nextProbeMillis) {
         nextProbeMillis = nowMillis + PROBE_MILLIS;

@@ -64,6 +64,11 @@ public final class Pact {
     this.sides = Stream.generate(Side::new).limit(size == 3 ? size : 0).toList();
   }
 
+  /** Until then it has nothing to do in a turn. */
+  public boolean wasEverNeeded() {
+    return everNeeded;
+  }
+
   private int third(int peer) {
     return 3 - self - peer;
   }

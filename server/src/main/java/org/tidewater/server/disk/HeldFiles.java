@@ -80,7 +80,7 @@ public final class HeldFiles {
    * The same, but it looks at the file only if its folder has changed. Once a file's times have
    * been read, Linux stamps its next write afresh, and that write's sync takes half as long again.
    */
-  void checkAfterSync(Path file) throws IOException {
+  public void checkAfterSync(Path file) throws IOException {
     Seen seen = held.get(file);
     if (seen != null) {
       BasicFileAttributes found = lookAt(requireNonNull(file.getParent()));

@@ -3,7 +3,7 @@ package org.tidewater.server.disk;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -30,10 +30,8 @@ public final class PrivateFiles {
   }
 
   /** Creates the file if need be. */
-  public static OutputStream append(Path file) throws IOException {
-    return Channels.newOutputStream(
-        Files.newByteChannel(
-            file, Set.of(StandardOpenOption.CREATE, StandardOpenOption.APPEND), FILE));
+  public static FileChannel forWriting(Path file) throws IOException {
+    return FileChannel.open(file, Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE), FILE);
   }
 
   public static Path createDirectories(Path directory) throws IOException {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -20,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.disk.Sync;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -30,12 +32,15 @@ import org.tidewater.server.disk.HeldFiles;
 /**
  * The one log in which a keeper syncs every ledger's notes, on a thread of its own. Each new file
  * begins with the notes that are still needed, and the older go once the {@link Scribe} has synced.
+ * One of those is kept for the next to be written over: a sync of a file that has grown must wait
+ * for the file system's journal, which takes over twice as long.
  */
 final class AheadLog implements Closeable {
   private static final String PREFIX = "ahead-";
-  private static final long FILE_BYTES = 8 << 20;
+  private static final String SPARE = "spare-ahead";
 
   private final Path folder;
+  private final long fileBytes;
   private final Scribe scribe;
   private final HeldFiles held;
   private final Syncer syncer;
@@ -43,39 +48,51 @@ final class AheadLog implements Closeable {
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("ahead").daemon().factory());
   private final Map<LedgerName, Deque<byte[]>> needed = new HashMap<>();
-  private final List<Path> files = new ArrayList<>();
+  private final List<RecordFile> files = new ArrayList<>();
 
   /** The file whose next sync has yet to begin, if there is one. */
   private final AtomicReference<@Nullable RecordFile> awaitingSync = new AtomicReference<>();
 
   private RecordFile file;
-  private long roomBytes = FILE_BYTES;
+  private long roomBytes;
   private CompletableFuture<Void> synced = CompletableFuture.completedFuture(null);
   private CompletableFuture<Void> swept = synced;
 
-  AheadLog(Path folder, Scribe scribe, HeldFiles held, Syncer syncer, Consumer<Throwable> onHalt)
+  AheadLog(Path folder, long fileBytes, Scribe scribe, HeldFiles held, Syncer syncer, Consumer<Throwable> onHalt)
       throws IOException {
     this.folder = folder;
+    this.fileBytes = fileBytes;
     this.scribe = scribe;
     this.held = held;
     this.syncer = syncer;
     this.onHalt = onHalt;
-    file = new RecordFile(pathOf(0));
+    Files.deleteIfExists(folder.resolve(SPARE));
+    file = newFile(0);
+    roomBytes = fileBytes;
     for (Path path : new TreeSet<>(Folders.filesIn(folder))) {
       if (path.getFileName().toString().startsWith(PREFIX)) {
-        file = RecordFile.open(path);
-        files.add(path);
-        roomBytes = FILE_BYTES - Files.size(path);
+        file = RecordFile.openSalted(path, saltOf(numberOf(path)));
+        files.add(file);
+        roomBytes = fileBytes - Files.size(path);
         recover(file);
       }
     }
     if (files.isEmpty()) {
-      files.add(file.path());
+      files.add(file);
     }
   }
 
-  private Path pathOf(long number) {
-    return folder.resolve(PREFIX + HexFormat.of().toHexDigits(number));
+  private RecordFile newFile(long number) {
+    return new RecordFile(folder.resolve(PREFIX + HexFormat.of().toHexDigits(number)), saltOf(number));
+  }
+
+  private static long numberOf(Path path) {
+    return HexFormat.fromHexDigitsToLong(path.getFileName().toString().substring(PREFIX.length()));
+  }
+
+  /** Never 0, which 0.5.0's files have. */
+  private static int saltOf(long number) {
+    return (int) number | Integer.MIN_VALUE;
   }
 
   private void recover(RecordFile from) {
@@ -122,32 +139,42 @@ final class AheadLog implements Closeable {
     int count = target.unwritten();
     if (count > 0) {
       boolean isNew = target.isNew();
-      held.check(target.path());
+      if (isNew && Files.exists(folder.resolve(SPARE))) {
+        Files.move(folder.resolve(SPARE), target.path(), StandardCopyOption.ATOMIC_MOVE);
+      }
       target.write(count);
       held.hold(target.path());
       syncer.sync(target.path());
+      held.checkAfterSync(target.path());
       if (isNew) {
-        syncer.sync(folder);
+        Sync.one(folder);
       }
     }
   }
 
   private void beginFile() {
-    List<Path> older = List.copyOf(files);
-    String last = file.path().getFileName().toString().substring(PREFIX.length());
-    file = new RecordFile(pathOf(HexFormat.fromHexDigitsToLong(last) + 1));
+    List<RecordFile> older = List.copyOf(files);
+    file = newFile(numberOf(file.path()) + 1);
     files.clear();
-    files.add(file.path());
-    roomBytes = FILE_BYTES;
+    files.add(file);
+    roomBytes = fileBytes;
     needed.forEach((ledger, notes) -> notes.forEach(note -> write(ledger, note)));
     swept =
         after(
             CompletableFuture.allOf(synced, scribe.fence(folder)),
             () -> {
-              for (Path path : older) {
-                held.release(path, () -> Files.delete(path));
+              for (RecordFile done : older) {
+                held.release(done.path(), () -> retire(done));
               }
             });
+  }
+
+  private void retire(RecordFile done) throws IOException {
+    if (done.isSalted()) {
+      Files.move(done.path(), folder.resolve(SPARE), StandardCopyOption.ATOMIC_MOVE);
+    } else {
+      Files.delete(done.path());
+    }
   }
 
   private CompletableFuture<Void> after(CompletableFuture<Void> earlier, Action action) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +28,8 @@ import org.tidewater.server.disk.PrivateFiles;
  */
 final class DiskVault implements Vault, Closeable {
   private static final String SUFFIX = ".records";
+  private static final long LEAST_AHEAD_BYTES = 8 << 20;
+  private static final long AHEAD_BYTES_A_LEDGER = 128 << 10;
   private static final Pattern NAME = Pattern.compile("[a-z0-9-]{1,60}");
 
   private final Path folder;
@@ -64,7 +67,19 @@ final class DiskVault implements Vault, Closeable {
     // A process that was killed left its last writes in the cache, and deletions will rely on them.
     Sync.tree(folder);
     scribe = new Scribe(folder, held, mostUnwrittenBytes, Sync::one, onHalt);
-    ahead = new AheadLog(folder, scribe, held, Sync::one, onHalt);
+    ahead = new AheadLog(folder, aheadBytes(kept.size(), mostUnwrittenBytes), scribe, held, DiskVault::syncData, onHalt);
+  }
+
+  /** Each new file costs a sync for every ledger, and a start reads two into the heap. */
+  private static long aheadBytes(int ledgers, long mostUnwrittenBytes) {
+    return Math.max(LEAST_AHEAD_BYTES, Math.min(ledgers * AHEAD_BYTES_A_LEDGER, mostUnwrittenBytes / 4));
+  }
+
+  /** It leaves out the file's times. */
+  private static void syncData(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(false);
+    }
   }
 
   @Override

@@ -4,12 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -24,7 +28,8 @@ import org.tidewater.server.disk.PrivateFiles;
  * adds and reads, and one other thread writes.
  *
  * <p>Each record's head has its number and a checksum of its own. So after damage the later records
- * are found again, and a damaged file is never taken for a short one.
+ * are found again, and a damaged file is never taken for a short one. A file that is written over
+ * another salts that checksum, so that none of the other's records is found.
  */
 final class RecordFile {
   /** Number, length, the record's checksum and the head's. */
@@ -37,25 +42,26 @@ final class RecordFile {
 
   private record Head(int number, int length, int checksum) {
     /** Null unless a sound head starts at the buffer's position. */
-    static @Nullable Head at(ByteBuffer bytes) {
+    static @Nullable Head at(ByteBuffer bytes, int salt) {
       int start = bytes.position();
       Head head = new Head(bytes.getInt(start), bytes.getInt(start + 4), bytes.getInt(start + 8));
-      return crc(bytes.slice(start, 12)) == bytes.getInt(start + 12)
+      return (crc(bytes.slice(start, 12)) ^ salt) == bytes.getInt(start + 12)
               && head.length >= 0
               && head.length <= Network.MAX_PACKET_BYTES
           ? head
           : null;
     }
 
-    byte[] toBytes() {
+    byte[] toBytes(int salt) {
       ByteBuffer bytes = ByteBuffer.allocate(HEAD_BYTES);
       bytes.putInt(number).putInt(length).putInt(checksum);
-      return bytes.putInt(crc(bytes.slice(0, 12))).array();
+      return bytes.putInt(crc(bytes.slice(0, 12)) ^ salt).array();
     }
   }
 
   private final Path path;
   private final Path folder;
+  private final int salt;
   private final NavigableMap<Integer, Long> anchors = new TreeMap<>();
   private final List<byte[]> unwritten = new ArrayList<>();
   private int written;
@@ -66,13 +72,30 @@ final class RecordFile {
 
   /** One that is not on the disk yet. */
   RecordFile(Path path) {
+    this(path, 0);
+  }
+
+  RecordFile(Path path, int salt) {
+    this.salt = salt;
     this.path = path;
     this.folder = requireNonNull(path.getParent());
   }
 
   /** Finds a file's records. What follows the last whole one is a torn write, and is cut off. */
   static RecordFile open(Path path) throws IOException {
-    RecordFile file = new RecordFile(path);
+    return open(path, 0);
+  }
+
+  /** The same with that salt, unless it begins with a record that has none. */
+  static RecordFile openSalted(Path path, int salt) throws IOException {
+    try (InputStream in = Files.newInputStream(path)) {
+      byte[] first = Arrays.copyOf(in.readNBytes(HEAD_BYTES), HEAD_BYTES);
+      return open(path, Head.at(ByteBuffer.wrap(first), 0) == null ? salt : 0);
+    }
+  }
+
+  private static RecordFile open(Path path, int salt) throws IOException {
+    RecordFile file = new RecordFile(path, salt);
     try (FileChannel channel =
         FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
       file.scan(channel);
@@ -90,7 +113,7 @@ final class RecordFile {
         windowStart = offset;
         fill(channel, window.clear().limit((int) Math.min(BUFFER_BYTES, size - offset)), offset);
       }
-      Head head = Head.at(window.position((int) (offset - windowStart)));
+      Head head = Head.at(window.position((int) (offset - windowStart)), salt);
       if (head == null || head.number() < written) {
         offset++;
       } else if (offset + HEAD_BYTES + head.length() > size) {
@@ -118,6 +141,10 @@ final class RecordFile {
     return folder;
   }
 
+  boolean isSalted() {
+    return salt != 0;
+  }
+
   synchronized boolean isNew() {
     return written == 0;
   }
@@ -141,11 +168,14 @@ final class RecordFile {
       records = List.copyOf(unwritten.subList(0, count));
     }
     int bytes = records.stream().mapToInt(record -> HEAD_BYTES + record.length).sum();
-    try (OutputStream out =
-        new BufferedOutputStream(PrivateFiles.append(path), Math.min(bytes, BUFFER_BYTES))) {
+    // One that has been lost must not be made anew.
+    try (FileChannel channel = isNew() ? PrivateFiles.forWriting(path) : FileChannel.open(path, StandardOpenOption.WRITE);
+        OutputStream out =
+            new BufferedOutputStream(
+                Channels.newOutputStream(channel.position(writtenBytes)), Math.min(bytes, BUFFER_BYTES))) {
       int number = written;
       for (byte[] record : records) {
-        out.write(new Head(number++, record.length, crc(ByteBuffer.wrap(record))).toBytes());
+        out.write(new Head(number++, record.length, crc(ByteBuffer.wrap(record))).toBytes(salt));
         out.write(record);
       }
     }
@@ -174,7 +204,7 @@ final class RecordFile {
     try (FileChannel channel = FileChannel.open(path)) {
       long offset = from.getValue();
       for (int next = from.getKey(); ; next++) {
-        Head head = Head.at(fill(channel, ByteBuffer.allocate(HEAD_BYTES), offset));
+        Head head = Head.at(fill(channel, ByteBuffer.allocate(HEAD_BYTES), offset), salt);
         if (head == null || head.number() != next) {
           throw damaged(number);
         }

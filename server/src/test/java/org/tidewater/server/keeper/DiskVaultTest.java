@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.server.disk.Folders;
 
 @Timeout(60)
@@ -133,6 +134,59 @@ class DiskVaultTest {
       assertThat(vault.notes(idle)).containsExactly(record(0));
       assertThat(vault.notes(ALDER).getLast()).isEqualTo(record(1));
     }
+  }
+
+  /** Its notes are as long as the older ones, whose heads therefore lie just where more would. */
+  @Test
+  void aFileThatWasWrittenOverAnOlderOneGivesBackOnlyItsOwnNotes(@TempDir Path crashed)
+      throws IOException {
+    Path reused = home.resolve("data/ahead-0000000000000002");
+    byte[] last = new byte[1 << 20];
+    try (DiskVault vault = open()) {
+      while (!Files.exists(reused)) {
+        last = last.clone();
+        last[0]++;
+        vault.note(ALDER, last, 1);
+        awaitDurable(vault);
+      }
+      assertThat(Files.size(reused)).isGreaterThan(7 << 20);
+      Files.copy(reused, crashed.resolve(reused.getFileName()));
+    }
+
+    try (var vault =
+        new DiskVault(crashed, Set.of(ALDER), 1 << 20, Runnable::run, halt::complete)) {
+      assertThat(vault.notes(ALDER)).map(note -> note[0]).containsExactly((byte) (last[0] - 1), last[0]);
+    }
+  }
+
+  @Test
+  void notesThatAnEarlierReleaseWroteWithNoSaltAreFoundAndAddedTo() throws IOException {
+    RecordFile old =
+        new RecordFile(Files.createDirectory(home.resolve("data")).resolve("ahead-0000000000000007"));
+    ByteWriter note = new ByteWriter();
+    ALDER.write(note);
+    old.add(note.writeRaw(record(1), 0, RECORD_BYTES).toArray());
+    old.write(1);
+    try (DiskVault vault = open()) {
+      vault.note(ALDER, record(2), 2);
+    }
+
+    try (DiskVault vault = open()) {
+      assertThat(vault.notes(ALDER)).containsExactly(record(1), record(2));
+    }
+  }
+
+  @Test
+  void noNoteIsCalledDurableOnceItsFileHasGone() throws IOException {
+    DiskVault vault = open();
+    vault.note(ALDER, record(1), 1);
+    awaitDurable(vault);
+
+    Files.delete(home.resolve("data/ahead-0000000000000000"));
+    vault.note(ALDER, record(2), 2);
+
+    assertThatThrownBy(vault::close).hasMessageContaining("could not write");
+    assertThat(halt.join()).hasMessageContaining("ahead-");
   }
 
   private static void awaitDurable(DiskVault vault) {

@@ -43,7 +43,7 @@ class SharedSyncsTest {
   @Test
   void everyNoteThatCameDuringOneSyncIsAnsweredAfterTheNext() throws Exception {
     try (Scribe scribe = scribe();
-        AheadLog log = new AheadLog(folder, scribe, held, this::sync, halt::complete)) {
+        AheadLog log = new AheadLog(folder, 1 << 20, scribe, held, this::sync, halt::complete)) {
       log.add(ALDER, new byte[1], 1);
       begun.take();
       log.add(ALDER, new byte[1], 2);
