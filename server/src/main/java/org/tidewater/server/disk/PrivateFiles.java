@@ -31,7 +31,8 @@ public final class PrivateFiles {
 
   /** Creates the file if need be. */
   public static FileChannel forWriting(Path file) throws IOException {
-    return FileChannel.open(file, Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE), FILE);
+    return FileChannel.open(
+        file, Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE), FILE);
   }
 
   public static Path createDirectories(Path directory) throws IOException {

@@ -58,7 +58,13 @@ final class AheadLog implements Closeable {
   private CompletableFuture<Void> synced = CompletableFuture.completedFuture(null);
   private CompletableFuture<Void> swept = synced;
 
-  AheadLog(Path folder, long fileBytes, Scribe scribe, HeldFiles held, Syncer syncer, Consumer<Throwable> onHalt)
+  AheadLog(
+      Path folder,
+      long fileBytes,
+      Scribe scribe,
+      HeldFiles held,
+      Syncer syncer,
+      Consumer<Throwable> onHalt)
       throws IOException {
     this.folder = folder;
     this.fileBytes = fileBytes;
@@ -83,7 +89,8 @@ final class AheadLog implements Closeable {
   }
 
   private RecordFile newFile(long number) {
-    return new RecordFile(folder.resolve(PREFIX + HexFormat.of().toHexDigits(number)), saltOf(number));
+    return new RecordFile(
+        folder.resolve(PREFIX + HexFormat.of().toHexDigits(number)), saltOf(number));
   }
 
   private static long numberOf(Path path) {

@@ -67,12 +67,20 @@ final class DiskVault implements Vault, Closeable {
     // A process that was killed left its last writes in the cache, and deletions will rely on them.
     Sync.tree(folder);
     scribe = new Scribe(folder, held, mostUnwrittenBytes, Sync::one, onHalt);
-    ahead = new AheadLog(folder, aheadBytes(kept.size(), mostUnwrittenBytes), scribe, held, DiskVault::syncData, onHalt);
+    ahead =
+        new AheadLog(
+            folder,
+            aheadBytes(kept.size(), mostUnwrittenBytes),
+            scribe,
+            held,
+            DiskVault::syncData,
+            onHalt);
   }
 
   /** Each new file costs a sync for every ledger, and a start reads two into the heap. */
   private static long aheadBytes(int ledgers, long mostUnwrittenBytes) {
-    return Math.max(LEAST_AHEAD_BYTES, Math.min(ledgers * AHEAD_BYTES_A_LEDGER, mostUnwrittenBytes / 4));
+    return Math.max(
+        LEAST_AHEAD_BYTES, Math.min(ledgers * AHEAD_BYTES_A_LEDGER, mostUnwrittenBytes / 4));
   }
 
   /** It leaves out the file's times. */

@@ -169,10 +169,14 @@ final class RecordFile {
     }
     int bytes = records.stream().mapToInt(record -> HEAD_BYTES + record.length).sum();
     // One that has been lost must not be made anew.
-    try (FileChannel channel = isNew() ? PrivateFiles.forWriting(path) : FileChannel.open(path, StandardOpenOption.WRITE);
+    try (FileChannel channel =
+            isNew()
+                ? PrivateFiles.forWriting(path)
+                : FileChannel.open(path, StandardOpenOption.WRITE);
         OutputStream out =
             new BufferedOutputStream(
-                Channels.newOutputStream(channel.position(writtenBytes)), Math.min(bytes, BUFFER_BYTES))) {
+                Channels.newOutputStream(channel.position(writtenBytes)),
+                Math.min(bytes, BUFFER_BYTES))) {
       int number = written;
       for (byte[] record : records) {
         out.write(new Head(number++, record.length, crc(ByteBuffer.wrap(record))).toBytes(salt));

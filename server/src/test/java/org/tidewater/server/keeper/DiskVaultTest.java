@@ -155,14 +155,17 @@ class DiskVaultTest {
 
     try (var vault =
         new DiskVault(crashed, Set.of(ALDER), 1 << 20, Runnable::run, halt::complete)) {
-      assertThat(vault.notes(ALDER)).map(note -> note[0]).containsExactly((byte) (last[0] - 1), last[0]);
+      assertThat(vault.notes(ALDER))
+          .map(note -> note[0])
+          .containsExactly((byte) (last[0] - 1), last[0]);
     }
   }
 
   @Test
   void notesThatAnEarlierReleaseWroteWithNoSaltAreFoundAndAddedTo() throws IOException {
     RecordFile old =
-        new RecordFile(Files.createDirectory(home.resolve("data")).resolve("ahead-0000000000000007"));
+        new RecordFile(
+            Files.createDirectory(home.resolve("data")).resolve("ahead-0000000000000007"));
     ByteWriter note = new ByteWriter();
     ALDER.write(note);
     old.add(note.writeRaw(record(1), 0, RECORD_BYTES).toArray());
