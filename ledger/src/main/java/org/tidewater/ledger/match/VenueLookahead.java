@@ -10,8 +10,8 @@ import org.tidewater.ledger.table.Index;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageView;
-import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Tree;
 
 /** Loads what some messages are about to need at a root. One search finds both sides of a lock. */
 public final class VenueLookahead {
@@ -42,7 +42,8 @@ public final class VenueLookahead {
   private final int[] slots;
   private final boolean[] isPosted;
 
-  VenueLookahead(Tree tree, Relay relay, Matcher matcher, HoldingLookahead holdings, int mostMessages) {
+  VenueLookahead(
+      Tree tree, Relay relay, Matcher matcher, HoldingLookahead holdings, int mostMessages) {
     this.isCash = tree == Tree.CASH;
     this.relay = relay;
     this.records = relay.records();
@@ -143,7 +144,8 @@ public final class VenueLookahead {
     Rows<Void> rows = records.rows();
     for (int i = 0; i < found; i++) {
       if (isPosted[i] && !OpenRecord.isOwn(rows, slots[i])) {
-        relay.noteOmnibus(OpenRecord.holderSlot(rows, slots[i]), OpenRecord.asset(rows, slots[i]), holdings);
+        relay.noteOmnibus(
+            OpenRecord.holderSlot(rows, slots[i]), OpenRecord.asset(rows, slots[i]), holdings);
       }
     }
   }

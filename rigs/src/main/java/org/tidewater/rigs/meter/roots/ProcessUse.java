@@ -80,6 +80,6 @@ record ProcessUse(long loopNanos, long queuedNanos, long processNanos, long sent
         (queuedNanos - before.queuedNanos) / 1e3 / trades,
         (processNanos - before.processNanos) / 1e3 / trades,
         (sentBytes - before.sentBytes) / trades,
- (loopNanos - before.loopNanos) / 1e7 / seconds);
+        (loopNanos - before.loopNanos) / 1e7 / seconds);
   }
 }

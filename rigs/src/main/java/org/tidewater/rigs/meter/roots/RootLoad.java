@@ -141,18 +141,21 @@ public final class RootLoad extends Subcommand {
     out.printf(
         Locale.ROOT,
         "Offered %,d a second: settled %,d a second, with %,d bids and %,d sales refunded;"
- + " p50 %d ms, p99 %d ms%n",
+            + " p50 %d ms, p99 %d ms%n",
         step.rate(),
         waits.getTotalCount() / step.seconds(),
         tally.refundedBids(),
         tally.refundedSales(),
         waits.getValueAtPercentile(50),
         waits.getValueAtPercentile(99));
-    out.printf("  %-20s %8s %8s %8s %8s %8s%n", "a trade", "loop us", "queued", "all us", "sent B", "loop %");
+    out.printf(
+        "  %-20s %8s %8s %8s %8s %8s%n",
+        "a trade", "loop us", "queued", "all us", "sent B", "loop %");
     for (int i = 0; i < roots.size() && waits.getTotalCount() > 0; i++) {
       out.printf(
           "  %-20s %s%n",
-          roots.get(i).name(), after.get(i).describe(before.get(i), waits.getTotalCount(), step.seconds()));
+          roots.get(i).name(),
+          after.get(i).describe(before.get(i), waits.getTotalCount(), step.seconds()));
     }
     out.flush();
   }
