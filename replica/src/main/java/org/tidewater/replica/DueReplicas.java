@@ -1,6 +1,5 @@
 package org.tidewater.replica;
 
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -12,11 +11,17 @@ import java.util.stream.IntStream;
 final class DueReplicas {
   private final long[] alarmMillis;
   private final boolean[] isWoken;
-  private final ArrayDeque<Integer> woken = new ArrayDeque<>();
+
+  /** A ring, in the order of waking. Each replica is in it at most once. */
+  private final int[] woken;
+
+  private int first;
+  private int count;
 
   DueReplicas(int replicas) {
     alarmMillis = new long[replicas];
     isWoken = new boolean[replicas];
+    woken = new int[replicas];
     Arrays.fill(alarmMillis, Long.MAX_VALUE);
     IntStream.range(0, replicas).forEach(this::wake);
   }
@@ -24,7 +29,7 @@ final class DueReplicas {
   void wake(int replica) {
     if (!isWoken[replica]) {
       isWoken[replica] = true;
-      woken.add(replica);
+      woken[(first + count++) % woken.length] = replica;
     }
   }
 
@@ -39,15 +44,17 @@ final class DueReplicas {
         wake(replica);
       }
     }
-    for (int left = woken.size(); left > 0; left--) {
-      int replica = woken.remove();
+    for (int left = count; left > 0; left--) {
+      int replica = woken[first];
+      first = (first + 1) % woken.length;
+      count--;
       isWoken[replica] = false;
       alarmMillis[replica] = visitor.applyAsLong(replica);
     }
   }
 
   long nextDueMillis(long nowMillis) {
-    if (!woken.isEmpty()) {
+    if (count > 0) {
       return nowMillis;
     }
     long due = Long.MAX_VALUE;

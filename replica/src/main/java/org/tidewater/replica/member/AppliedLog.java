@@ -103,7 +103,9 @@ final class AppliedLog {
     long bytes = 0;
     while (raft.log().unpolled() > (bytes < enoughBytes ? 0 : MOST_UNAPPLIED)) {
       Entry entry = requireNonNull(raft.log().pollCommitted());
-      fixtures.load(ledger);
+      if (bytes == 0) {
+        fixtures.load(ledger);
+      }
       long workBefore = ledger.work();
       apply(entry);
       bytes += entry.body().length + (ledger.work() - workBefore) / LOOKS_A_BYTE;

@@ -57,7 +57,7 @@ public final class Fixtures {
   @SuppressWarnings("UnusedVariable") // Unless something keeps it, the compiler drops the loads.
   private long loaded;
 
-  /** Call it just before each entry. */
+  /** Call it just before each run of entries. */
   public void load(Object ledger) {
     if (++entries >= FIRST_LISTING
         && (Long.bitCount(entries) == 1 || entries % ENTRIES_A_LISTING == 0)) {
