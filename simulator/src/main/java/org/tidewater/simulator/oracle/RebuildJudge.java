@@ -188,7 +188,9 @@ public final class RebuildJudge {
   /** A keeper may hold an entry that no replica had applied when it was struck. */
   private boolean hadLockedBy(Paper paper, long millis) {
     Milestones timeline = outcomeOf(paper).timeline();
-    return timeline != null && timeline.attempts() > 0 && timeline.lockedMillis() <= millis;
+    return paper.request().order() instanceof Order.Move
+        ? outcomeOf(paper).finishedMillis() <= millis
+        : timeline != null && timeline.attempts() > 0 && timeline.lockedMillis() <= millis;
   }
 
   public void judge(List<Paper> papers) {
