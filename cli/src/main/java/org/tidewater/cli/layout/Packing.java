@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.LedgerName;
@@ -75,7 +76,7 @@ public record Packing(List<Operator> operators, int replicas) {
       rest.removeAll(roots);
       loops -= roots.size();
     }
-    List<List<LedgerName>> shares = inTiers(topology, rest, loops, traffic);
+    List<List<LedgerName>> shares = inTiers(topology, rest, loops, traffic, ledger -> traffic.weightOnALoop(ledger, cores));
     int count = Math.ceilDiv(loops, LOOPS_A_PROCESS);
     for (int i = 0; i < count; i++) {
       List<List<LedgerName>> own = shares.subList(i * loops / count, (i + 1) * loops / count);
@@ -132,7 +133,7 @@ public record Packing(List<Operator> operators, int replicas) {
    * ledgers above the institutions, so those get loops of their own, which turn faster.
    */
   private static List<List<LedgerName>> inTiers(
-      Topology topology, List<LedgerName> ledgers, int loops, Traffic traffic) {
+      Topology topology, List<LedgerName> ledgers, int loops, Traffic traffic, ToDoubleFunction<LedgerName> weight) {
     List<LedgerName> lower = new ArrayList<>(topology.names(LedgerKind.INSTITUTION));
     lower.removeIf(traffic::hasChildren); // They keep a hub's beat.
     List<LedgerName> upper = new ArrayList<>(ledgers);
@@ -140,30 +141,33 @@ public record Packing(List<Operator> operators, int replicas) {
     int fewest = Math.max(1, loops - lower.size());
     int most = Math.min(loops - 1, upper.size());
     if (fewest > most) {
-      return balance(ledgers, loops, traffic);
+      return balance(ledgers, loops, weight);
     }
-    double share = weight(upper, traffic) / weight(ledgers, traffic);
+    double share = upper.stream().mapToDouble(weight).sum() / ledgers.stream().mapToDouble(weight).sum();
     int upperLoops = Math.clamp(Math.round(loops * share), fewest, most);
-    List<List<LedgerName>> shares = balance(upper, upperLoops, traffic);
-    shares.addAll(balance(lower, loops - upperLoops, traffic));
+    List<List<LedgerName>> shares = balance(upper, upperLoops, weight);
+    shares.addAll(balance(lower, loops - upperLoops, weight));
     return shares;
-  }
-
-  private static double weight(List<LedgerName> ledgers, Traffic traffic) {
-    return ledgers.stream().mapToDouble(traffic::weightOnALoop).sum();
   }
 
   /** Heaviest first, each to the loop that has least so far. */
   private static List<List<LedgerName>> balance(
-      List<LedgerName> ledgers, int loops, Traffic traffic) {
+      List<LedgerName> ledgers, int loops, ToDoubleFunction<LedgerName> weight) {
     List<List<LedgerName>> shares = new ArrayList<>();
     List<Double> work = new ArrayList<>(Collections.nCopies(loops, 0.0));
     work.forEach(_ -> shares.add(new ArrayList<>()));
-    ledgers.sort(Comparator.comparingLong(traffic::at).reversed());
+    ledgers.sort(Comparator.comparingDouble(weight).reversed());
     for (LedgerName ledger : ledgers) {
       int lightest = work.indexOf(Collections.min(work));
       shares.get(lightest).add(ledger);
-      work.set(lightest, work.get(lightest) + traffic.weightOnALoop(ledger));
+      work.set(lightest, work.get(lightest) + weight.applyAsDouble(ledger));
+    }
+    // Only a loop that is shared shortens its beat when there is room, so each gets a small ledger.
+    for (List<LedgerName> share : shares) {
+      List<LedgerName> longest = Collections.max(shares, Comparator.comparingInt(List::size));
+      if (share.size() == 1 && longest.size() > 2) {
+        share.add(longest.removeLast());
+      }
     }
     return shares;
   }

@@ -15,11 +15,19 @@ public final class Traffic {
   /** A party also parses the request, keeps the instruction and sends the outcome. */
   private static final long PARTY_COST = 2;
 
-  /** With this, the loops of the full network turn about equally often in a burst. */
-  private static final double WEIGHT_EXPONENT = 0.7;
+  // What a leader's loop spends, in microseconds. See journal/packing-a-full-machine.md.
+  private static final double OWN_SIDE_MICROS = 40;
+  private static final double PASSING_SIDE_MICROS = 3;
+  private static final double LEAF_MICROS_A_SECOND = 2_000;
+  private static final double HUB_MICROS_A_SECOND = 10_000;
+
+  /** Balance matters only when the machine is full, which is at about this rate. */
+  private static final double SIDES_A_SECOND_A_CORE = 3_500;
 
   private final Topology topology;
   private final Map<LedgerName, Long> work = new HashMap<>();
+  private final Map<LedgerName, Long> ownSides = new HashMap<>();
+  private long sides;
   private double seconds = Double.POSITIVE_INFINITY;
 
   private Traffic(Topology topology) {
@@ -59,9 +67,13 @@ public final class Traffic {
     return Stream.of(Tree.values()).anyMatch(tree -> !topology.children(ledger, tree).isEmpty());
   }
 
-  /** Less than in proportion to its work, because a busy ledger fits more into each commit. */
-  double weightOnALoop(LedgerName ledger) {
-    return Math.pow((double) at(ledger), WEIGHT_EXPONENT);
+  /** Its leader's microseconds a second, when a machine with so many cores is full. */
+  double weightOnALoop(LedgerName ledger, int cores) {
+    long own = ownSides.getOrDefault(ledger, 0L);
+    long passing = at(ledger) - (PARTY_COST + Tree.values().length) * own;
+    double micros = OWN_SIDE_MICROS * own + PASSING_SIDE_MICROS * passing;
+    return micros / Math.max(1, sides) * SIDES_A_SECOND_A_CORE * cores
+        + (hasChildren(ledger) ? HUB_MICROS_A_SECOND : LEAF_MICROS_A_SECOND);
   }
 
   /**
@@ -75,6 +87,8 @@ public final class Traffic {
   }
 
   private void add(LedgerName party, long trades) {
+    sides += trades;
+    ownSides.merge(party, trades, Long::sum);
     work.merge(party, PARTY_COST * trades, Long::sum);
     for (Tree tree : Tree.values()) {
       topology.route(party, tree).forEach(hop -> work.merge(hop, trades, Long::sum));

@@ -51,7 +51,7 @@ final class ApplyCost {
   private final NamedTrades names;
   private long nowMillis = -FUNDING_MILLIS;
   private int offered;
-  private int beats = 1;
+  private long beats = 1;
 
   /** Funds the accounts, and stops at the workload's time zero. */
   ApplyCost(Workload workload, Pairing pairing) {
