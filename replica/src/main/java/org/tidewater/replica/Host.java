@@ -230,6 +230,7 @@ public final class Host implements AutoCloseable {
       }
       long now = loop.nowMillis();
       turnMillis = now;
+      loop.stalls().setSlack(loop.tempo().slackMillis(now));
       gathering.step(now);
       loop.agenda().visit(now, stepper);
       loop.outgoing().releaseEarly(outlet);

@@ -105,7 +105,7 @@ final class Leadership {
     this.uplink = uplink;
     this.entries = new LeadersEntries(member, loop);
     this.gate = member.gate();
-    this.links = new LinkEnds(ledger, uplink.carriers(), gate.isCleared());
+    this.links = new LinkEnds(ledger, uplink.carriers(), loop.stalls(), gate.isCleared());
     this.challenges = new Challenges(ledger, links, entries::log);
     this.guard =
         new RollbackGuard(

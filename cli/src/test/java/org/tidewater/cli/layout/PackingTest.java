@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.tidewater.harness.generate.Networks;
 import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.network.topology.Topology;
+import org.tidewater.network.topology.TrafficSample;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 
@@ -43,6 +44,24 @@ class PackingTest {
 
     assertThat(loops(FULL, 3, 32))
         .allMatch(loop -> leaves.containsAll(loop) || Collections.disjoint(leaves, loop));
+  }
+
+  @Test
+  void anInstitutionInAThirdOfTheTradesSharesItsLoopWithOneSmallLedger() {
+    List<LedgerName> leaves = new ArrayList<>(FULL.names(LedgerKind.INSTITUTION));
+    leaves.removeIf(Traffic.even(FULL)::hasChildren);
+    TrafficSample sample = new TrafficSample();
+    for (int trade = 0; trade < 30_000; trade++) {
+      LedgerName seller = leaves.get(trade % 3 == 0 ? 0 : trade % leaves.size());
+      sample.add(trade, seller, leaves.get(trade * 7 % leaves.size()));
+    }
+
+    Packing packing = Packing.toFit(FULL, 3, 32, Traffic.of(FULL, sample));
+
+    assertThat(packing.operators().stream().flatMap(operator -> operator.loops().stream()))
+        .filteredOn(loop -> loop.contains(leaves.getFirst()))
+        .singleElement()
+        .satisfies(loop -> assertThat(loop).hasSize(2));
   }
 
   private static List<List<LedgerName>> loops(Topology topology, int replicas, int cores) {

@@ -373,7 +373,12 @@ final class Replication {
     return waitingSinceMillis == NEVER
         ? follower.dueMillis
         : Math.min(
-            follower.dueMillis, waitingSinceMillis + STAND_IN_MILLIS + follower.roundTrip.millis());
+            follower.dueMillis, waitingSinceMillis + standInMillis() + follower.roundTrip.millis());
+  }
+
+  /** A commit is about a third of the way to a neighbour's answer. */
+  private int standInMillis() {
+    return STAND_IN_MILLIS + context.stalls().slackMillis() / 3;
   }
 
   private long committedAt(Progress follower) {

@@ -27,6 +27,16 @@ public final class Stalls {
   private long floodUntilMillis = Long.MIN_VALUE;
   private long longestMillis;
   private long notedMillis;
+  private int slackMillis;
+
+  public void setSlack(int millis) {
+    slackMillis = millis;
+  }
+
+  /** What a full machine now adds to the usual answer. It never delays an election. */
+  public int slackMillis() {
+    return slackMillis;
+  }
 
   /** The host has had nearly all the work that it can do. */
   public void noteFlood(long nowMillis) {

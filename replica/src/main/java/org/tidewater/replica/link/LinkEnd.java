@@ -134,7 +134,7 @@ public final class LinkEnd {
 
   /** How long the neighbour may be silent before its other replicas are asked who leads. */
   public int patienceMillis() {
-    return Math.clamp(acknowledgement.millis(), ACK_DELAY_MILLIS, RETRY_MILLIS) + SLACK_MILLIS;
+    return Math.clamp(acknowledgement.millis(), ACK_DELAY_MILLIS, RETRY_MILLIS) + SLACK_MILLIS + all.slackMillis();
   }
 
   /** Sends to a leader that may be any replica. */
@@ -154,7 +154,7 @@ public final class LinkEnd {
   public long seekLeader(long nowMillis) {
     all.stir(link.number());
     announce(sent + rewound);
-    return paths.awaitAnswer(nowMillis);
+    return paths.awaitAnswer(nowMillis + all.slackMillis());
   }
 
   /** Sends the probes of other paths that are due, and returns when more will be. */

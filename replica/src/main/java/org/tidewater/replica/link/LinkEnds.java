@@ -11,6 +11,7 @@ import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.consensus.Stalls;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.log.EntryWeight;
 
@@ -23,6 +24,7 @@ public final class LinkEnds {
 
   private final LedgerReader ledger;
   private final Links links;
+  private final Stalls stalls;
   private final Map<LedgerName, LinkEnd> byNeighbour = new HashMap<>();
 
   // By each link's number.
@@ -37,7 +39,8 @@ public final class LinkEnds {
   private long messagesWaiting;
 
   /** Announces the new leader to every neighbour. */
-  public LinkEnds(LedgerReader ledger, Map<LedgerName, LinkCarrier> carriers, boolean cleared) {
+  public LinkEnds(LedgerReader ledger, Map<LedgerName, LinkCarrier> carriers, Stalls stalls, boolean cleared) {
+    this.stalls = stalls;
     this.ledger = ledger;
     this.links = ledger.links();
     carriers.forEach((neighbour, carrier) -> add(neighbour, carrier, cleared));
@@ -68,6 +71,10 @@ public final class LinkEnds {
   public boolean isSilent(LedgerName neighbour) {
     LinkEnd end = byNeighbour.get(neighbour);
     return end == null || end.isSilent();
+  }
+
+  int slackMillis() {
+    return stalls.slackMillis();
   }
 
   /** Has the next step visit that end. */

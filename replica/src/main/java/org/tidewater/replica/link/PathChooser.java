@@ -48,8 +48,8 @@ final class PathChooser {
   }
 
   /** Returns when it will search, unless {@link #answered} first. */
-  long awaitAnswer(long nowMillis) {
-    searchAt = Math.min(searchAt, Math.max(nowMillis + PATIENCE_MILLIS, searchNotBefore));
+  long awaitAnswer(long fromMillis) {
+    searchAt = Math.min(searchAt, Math.max(fromMillis + PATIENCE_MILLIS, searchNotBefore));
     return searchAt;
   }
 

@@ -271,7 +271,7 @@ public final class Confirmation {
       send(leader, ASK, index);
     }
     asked = needed;
-    retryMillis = Math.min(retryMillis, nowMillis + RETRY_MILLIS);
+    retryMillis = Math.min(retryMillis, nowMillis + RETRY_MILLIS + context.stalls().slackMillis());
   }
 
   private void answer() {

@@ -36,6 +36,9 @@ public final class Tempo {
   /** On a full machine a loop reads its input so many times in a hub's beat. */
   private static final int TICKS_A_BEAT = 10;
 
+  /** What a long beat, and a wait for a processor at each step, add to a neighbour's answer. */
+  private static final int MOST_SLACK_MILLIS = 150;
+
   /** The share of entries that are let go within {@link #commitMillis}. */
   private static final double TIMELY_SHARE = 0.85;
 
@@ -87,6 +90,16 @@ public final class Tempo {
 
   boolean isBusy(long atMillis) {
     return atMillis < busyUntilMillis;
+  }
+
+  /**
+   * How much longer than usual its leaders should wait before they look for other help. On a full
+   * machine every answer is late, and each search only adds to the work.
+   */
+  public int slackMillis(long nowMillis) {
+    return stretch > 1 && isBusy(nowMillis)
+        ? (int) (MOST_SLACK_MILLIS * (stretch - 1) / (MOST_STRETCH - 1))
+        : 0;
   }
 
   /** Hears how long an entry of neighbours' messages took, until its results were let go. */

@@ -181,6 +181,16 @@ class PaceTest {
     assertThat(new Tempo(() -> fullPercent).napUntilMillis(2_400)).isEqualTo(untilMillis);
   }
 
+  @ParameterizedTest
+  @CsvSource({"79, 0", "85, 62", "100, 150"})
+  void onlyABusyHostOnAFullMachineWaitsLongerForAnswers(int fullPercent, int slackMillis) {
+    Tempo host = new Tempo(() -> fullPercent);
+    var _ = busyLeaf(host);
+
+    assertThat(host.slackMillis(2_400)).isEqualTo(slackMillis);
+    assertThat(host.slackMillis(10_000)).isZero();
+  }
+
   private static Pace busyLeaf(Tempo host) {
     Pace pace = new Pace(Pace.Place.SHARED_LEAF, 3, () -> 1, host);
     for (int entry = 0; entry < 100; entry++) {
