@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.answer.HostStats;
 import org.tidewater.replica.answer.LeaderFigures;
 import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.consensus.BusyPeers;
 import org.tidewater.replica.consensus.Stalls;
 import org.tidewater.replica.consensus.SteadyClock;
 import org.tidewater.replica.kept.BaseQuota;
@@ -67,10 +69,12 @@ public final class Host implements AutoCloseable {
   // Made once, since under the quick compiler each new lambda is a call into the JVM.
   private final BiConsumer<HostId, List<byte[]>> outlet = this::send;
   private final IntToLongFunction stepper = this::step;
+  private final Consumer<HostId> suspect = this::suspect;
   private final Runnable releaseHeld = this::releaseHeld;
 
   private final BitSet advanced = new BitSet();
   private final Gathering gathering = new Gathering();
+  private final BusyPeers busyPeers = new BusyPeers();
   private long turnMillis;
   private boolean stopped;
   private boolean hasPackets;
@@ -109,6 +113,7 @@ public final class Host implements AutoCloseable {
         gathering.add(config.replicas().get(number).members(), replica);
       }
       byName.put(replica.name(), replica);
+      config.replicas().get(number).members().forEach(busyPeers::add);
     }
     switchover = new Switchover(loop, replicas);
   }
@@ -157,7 +162,9 @@ public final class Host implements AutoCloseable {
       return;
     }
     try {
-      wantedMillis = Math.min(wantedMillis, loop.nowMillis());
+      long nowMillis = loop.nowMillis();
+      wantedMillis = Math.min(wantedMillis, nowMillis);
+      busyPeers.heard(from, nowMillis);
       hasPackets = true;
       dispatch(from, packet);
     } catch (RuntimeException e) {
@@ -177,6 +184,10 @@ public final class Host implements AutoCloseable {
     if (!stopped) {
       replicas.forEach(replica -> replica.lost(peer));
     }
+  }
+
+  private void suspect(HostId silent) {
+    replicas.forEach(replica -> replica.suspect(silent));
   }
 
   private void dispatch(HostId from, byte[] packet) {
@@ -232,6 +243,7 @@ public final class Host implements AutoCloseable {
       turnMillis = now;
       loop.stalls().setSlack(loop.tempo().slackMillis(now));
       gathering.step(now);
+      long silentMillis = busyPeers.runTimers(now, suspect);
       loop.agenda().visit(now, stepper);
       loop.outgoing().releaseEarly(outlet);
       long syncStart = loop.nowMillis();
@@ -251,6 +263,7 @@ public final class Host implements AutoCloseable {
       long due =
           packetsToSelf.isEmpty() && unapplied.isEmpty() ? loop.agenda().nextDueMillis(now) : now;
       due = Math.min(due, Math.max(now, loop.store().dueMillis()));
+      due = Math.min(due, silentMillis);
       wantedMillis = Math.max(due, loop.nowMillis());
       return due;
     } catch (IOException | RuntimeException e) {

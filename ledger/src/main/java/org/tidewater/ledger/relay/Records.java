@@ -61,6 +61,18 @@ public final class Records {
     return find(hash, RECEIVER);
   }
 
+  /** At a root, the lock under this hash that is {@link OpenRecord.AtVenue#WAITING}. */
+  public @Nullable OpenRecord waiting(HashLock hash) {
+    long digest = ofPayers(digestOf(hash));
+    for (int place = index.first(digest); place != Index.END; place = index.next(digest, place)) {
+      OpenRecord record = at(index.slot(place));
+      if (record.atVenue() == OpenRecord.AtVenue.WAITING && record.hasHash(hash)) {
+        return record;
+      }
+    }
+    return null;
+  }
+
   private @Nullable OpenRecord expect(HashLock hash) {
     OpenRecord record = receiver(hash);
     return record != null && !record.isLock() ? record : null;
@@ -108,15 +120,30 @@ public final class Records {
     return null;
   }
 
-  long digestOf(HashLock hash, long qualifier) {
-    return salt.of(hash, qualifier);
+  /** Of a receiver. */
+  public long digestOf(HashLock hash) {
+    return salt.of(hash, RECEIVER);
   }
 
-  Index index() {
+  /**
+   * A root keeps at most two outgoing locks under a hash, so its index can have them beside their
+   * receiver, in one line of the cache.
+   */
+  public static long ofPayers(long receiversDigest) {
+    return receiversDigest ^ (1L << Integer.SIZE);
+  }
+
+  long digestOf(HashLock hash, long qualifier) {
+    return qualifier != RECEIVER && gate.isRoot()
+        ? ofPayers(digestOf(hash))
+        : salt.of(hash, qualifier);
+  }
+
+  public Index index() {
     return index;
   }
 
-  Rows<Void> rows() {
+  public Rows<Void> rows() {
     return rows;
   }
 
