@@ -11,6 +11,7 @@ import org.tidewater.cli.client.AllegementsCommand;
 import org.tidewater.cli.client.AmendCommand;
 import org.tidewater.cli.client.BalancesCommand;
 import org.tidewater.cli.client.CancelCommand;
+import org.tidewater.cli.client.ChangesCommand;
 import org.tidewater.cli.client.ClaimCommand;
 import org.tidewater.cli.client.CounterpartyCommand;
 import org.tidewater.cli.client.CredentialCommand;
@@ -21,12 +22,14 @@ import org.tidewater.cli.client.HoldingsCommand;
 import org.tidewater.cli.client.InstructCommand;
 import org.tidewater.cli.client.InstructionsCommand;
 import org.tidewater.cli.client.IssueCommand;
+import org.tidewater.cli.client.LoadCommand;
 import org.tidewater.cli.client.LocksCommand;
 import org.tidewater.cli.client.LookupCommand;
 import org.tidewater.cli.client.LostCommand;
 import org.tidewater.cli.client.MoveCommand;
 import org.tidewater.cli.client.NewProfileCommand;
 import org.tidewater.cli.client.OpenCommand;
+import org.tidewater.cli.client.PendingCommand;
 import org.tidewater.cli.client.PrioritiseCommand;
 import org.tidewater.cli.client.RedeemCommand;
 import org.tidewater.cli.client.ReleaseCommand;
@@ -100,6 +103,7 @@ final class Commands {
                   InstructCommand.class,
                   TransferCommand.class,
                   MoveCommand.class,
+                  LoadCommand.class,
                   IssueCommand.class,
                   RedeemCommand.class)),
           new Group(
@@ -116,6 +120,7 @@ final class Commands {
                   LookupCommand.class,
                   InstructionsCommand.class,
                   FollowCommand.class,
+                  ChangesCommand.class,
                   HoldCommand.class,
                   ReleaseCommand.class,
                   PrioritiseCommand.class,
@@ -142,6 +147,7 @@ final class Commands {
                   FinishedCommand.class,
                   StatementCommand.class,
                   HoldingsCommand.class,
+                  PendingCommand.class,
                   AliasCommand.class,
                   WhoAmICommand.class)),
           new Group(

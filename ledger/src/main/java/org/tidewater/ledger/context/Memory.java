@@ -27,7 +27,15 @@ public final class Memory {
   /** Children are told of their room, so it follows the size of the book only in such parts. */
   private static final int BOOK_PARTS = 32;
 
+  /** Far more than a record adds, with its messages and the holding that it may open. */
+  private static final int SPARE_BYTES_A_RECORD = 1 << 16;
+
+  private static final int MOST_UNMEASURED = 256;
+  private static final int UNKNOWN = -1;
+
   private final LoggedLimits limits;
+  private int unmeasuredRecords;
+  private int mostExpects = UNKNOWN;
   private final LongSupplier nowMillis;
   private LongSupplier usedBytes = () -> 0;
   private LongSupplier bookBytes = () -> 0;
@@ -73,18 +81,47 @@ public final class Memory {
 
   /** For a child's. A share may shrink, and must not cost a child the trades that it has taken. */
   public boolean hasRoomForExpect() {
-    return fitsShare(100) && isBelow(NEW_WORK_PERCENT);
+    return isFarFromFull() || (fitsShare(100) && isBelow(NEW_WORK_PERCENT));
   }
 
   public boolean hasRoomForLock() {
-    return isBelow(100);
+    return isFarFromFull() || isBelow(100);
+  }
+
+  /**
+   * Forgets what it has measured. Call it before each entry, so that every replica measures at the
+   * same messages, whenever it was restored.
+   */
+  public void measureAnew() {
+    unmeasuredRecords = 0;
+    mostExpects = UNKNOWN;
+  }
+
+  /** Then one measure serves for many records, unless their entry ends first. */
+  private boolean isFarFromFull() {
+    if (unmeasuredRecords == 0 && share() == null) {
+      long spareBytes = limits.current().memoryBytes() / 100 * NEW_WORK_PERCENT - usedBytes();
+      unmeasuredRecords = Math.clamp(spareBytes / SPARE_BYTES_A_RECORD, 0, MOST_UNMEASURED);
+    }
+    if (unmeasuredRecords == 0) {
+      return false;
+    }
+    unmeasuredRecords--;
+    return true;
   }
 
   /**
    * The room for EXPECTs in one tree that the children share: half of what the book leaves for new
-   * work, so that none can fill the memory.
+   * work, so that none can fill the memory. It is reckoned once in an entry.
    */
   public int mostExpects() {
+    if (mostExpects == UNKNOWN) {
+      mostExpects = reckonMostExpects();
+    }
+    return mostExpects;
+  }
+
+  private int reckonMostExpects() {
     Limits now = limits.current();
     long part = now.memoryBytes() / BOOK_PARTS;
     long left = now.memoryBytes() / 100 * NEW_WORK_PERCENT - bookBytes.getAsLong() / part * part;
@@ -95,6 +132,7 @@ public final class Memory {
     Share latest = new Share(size, nowMillis.getAsLong() + SHARE_MILLIS);
     Share before = Objects.requireNonNullElse(share(), latest);
     boolean wasLess = before.size().percentFull(usedBytes()) > size.percentFull(usedBytes());
+    measureAnew();
     shares = new Shares(wasLess ? before : latest, latest);
     return Result.DONE;
   }

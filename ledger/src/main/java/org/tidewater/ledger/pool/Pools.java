@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.StoredRefusal;
@@ -78,7 +79,10 @@ public final class Pools {
   public Result serve(Command.Request request, Sender sender) {
     Result own = null;
     if (request instanceof Command.Instruct sent) {
-      own = Pooling.poolOf(sent.order()) != null ? take(sent, sender) : ifIdOfAPool(sent);
+      own =
+          Pooling.poolOf(sent.order()) != null || ifIdOfAPool(sent) != null
+              ? take(sent, sender)
+              : null;
     } else if (table.wasEverUsed() && request instanceof Control control) {
       own = control(control, sender);
     }
@@ -126,6 +130,7 @@ public final class Pools {
         : new Result.Accepted(known, false);
   }
 
+  /** For a part, or for another instruction under a waiting pool's id, which is refused. */
   private Result take(Command.Instruct part, Sender sender) {
     archive.seed(part.entropy());
     Result result = clerk.rehearse(part, context.nowMillis());
@@ -264,9 +269,6 @@ public final class Pools {
   private void endPart(WaitingPool pool, Command.Instruct part, Status status) {
     record(pool, part, status);
     table.remove(pool, part);
-    if (pool.size() == 0) {
-      close(pool);
-    }
   }
 
   private void record(WaitingPool pool, Command.Instruct some, Status status) {
@@ -281,8 +283,9 @@ public final class Pools {
     }
     WaitingPool pool = table.firstToEnd();
     if (isLost()) {
-      // Its block may have settled in the books that were lost, so its id stays free for a claim.
+      // Its block may have settled in the books that were lost, so its id gets no outcome.
       pool.parts().forEach(part -> endPart(pool, part, Status.LOST));
+      close(pool);
     } else {
       endWhole(pool, Status.EXPIRED);
     }
@@ -333,14 +336,17 @@ public final class Pools {
         : block.withOrder(order.remarked(order.remarks().described("", only)));
   }
 
-  /** Every part that waits, by client. Any thread may read the answer. */
-  public Map<ClientId, List<Instruction>> waitingParts() {
-    Map<ClientId, List<Instruction>> all = new LinkedHashMap<>();
-    for (WaitingPool pool : table.all()) {
-      List<Instruction> own = all.computeIfAbsent(pool.client, _ -> new ArrayList<>());
-      pool.parts().forEach(part -> own.add(pool.view(part)));
-    }
-    return all;
+  /** Every part that waits now, by client. Any thread may take the answer. */
+  public Supplier<Map<ClientId, List<Instruction>>> waitingParts() {
+    Map<WaitingPool, List<Command.Instruct>> frozen = new LinkedHashMap<>();
+    table.all().forEach(pool -> frozen.put(pool, pool.parts()));
+    return () -> {
+      Map<ClientId, List<Instruction>> all = new LinkedHashMap<>();
+      frozen.forEach((pool, parts) ->
+          all.computeIfAbsent(pool.client, _ -> new ArrayList<>())
+              .addAll(parts.stream().map(pool::view).toList()));
+      return all;
+    };
   }
 
   public long heapBytes() {

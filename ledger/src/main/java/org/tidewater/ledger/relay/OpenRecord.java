@@ -43,6 +43,7 @@ public final class OpenRecord extends Row {
 
   private static final AtVenue[] AT_VENUE = AtVenue.values();
   private static final Kind[] KINDS = Kind.values();
+  private static final int HERE = Scope.internal(0).toByte();
 
   private static final RowLayout LAYOUT = new RowLayout();
   private static final RowLayout.Wide HASH = LAYOUT.wide();
@@ -255,6 +256,11 @@ public final class OpenRecord extends Row {
     return get(KIND, KINDS);
   }
 
+  /** Whether its scope is internal, with no step left to go. */
+  boolean isDecidedHere() {
+    return get(STEPS_UP) == HERE;
+  }
+
   public Scope scope() {
     return Scope.ofByte((int) get(STEPS_UP));
   }
@@ -273,6 +279,25 @@ public final class OpenRecord extends Row {
 
   public Deadline deadline() {
     return new Deadline(get(DEADLINE));
+  }
+
+  // For a lookahead, which needs no handle and no check for damage.
+
+  static boolean isOwn(Rows<Void> rows, int slot) {
+    return rows.peek(slot, OWN) != 0;
+  }
+
+  static int holderSlot(Rows<Void> rows, int slot) {
+    return (int) rows.peek(slot, HOLDER);
+  }
+
+  static Asset asset(Rows<Void> rows, int slot) {
+    return new Asset(rows.peek(slot, ASSET));
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  static Direction direction(Rows<Void> rows, int slot) {
+    return rows.peek(slot, STATE) == State.OUTGOING.ordinal() ? Direction.OUT : Direction.IN;
   }
 
   /** Rule 5. */

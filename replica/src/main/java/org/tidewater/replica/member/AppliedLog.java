@@ -117,7 +117,7 @@ final class AppliedLog {
   }
 
   private void apply(Entry entry) {
-    long outcomes = ledger.outcomeCount();
+    long outcomes = ledger.newsCount();
     EntryBody.apply(
         entry.body(),
         ledger,
@@ -128,7 +128,7 @@ final class AppliedLog {
           }
           listener.applied(submission, results);
         });
-    if (ledger.outcomeCount() != outcomes) {
+    if (ledger.newsCount() != outcomes) {
       raiseMark(entry.position());
     }
     lineage = lineage.advance(applied, entry.position());
