@@ -71,7 +71,7 @@ final class CpuMeter implements AutoCloseable {
     counts.put(Counter.Whole.DRIVER, driver.toNanos());
     if (network != null) {
       counts.put(Counter.Whole.SERVERS, network.cpuTime().toNanos());
-      counts.putAll(threads.read(network.all()));
+      counts.putAll(threads.read(network.all(), network.folder().path()));
     }
     samples.put(millis, counts);
   }

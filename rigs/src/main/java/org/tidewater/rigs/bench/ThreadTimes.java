@@ -29,8 +29,13 @@ final class ThreadTimes {
   private static final int IDLE_TICKS = 4;
   private static final int DISK_WAIT_TICKS = 5;
   private static final int STOLEN_TICKS = 8;
+  private static final int WRITTEN_SECTORS = 6;
+  private static final int FLUSHES = 15;
+  private static final int FLUSH_MILLIS = 16;
 
-  /** A running total, in nanoseconds or bytes. */
+  private static final int SECTOR_BYTES = 512;
+
+  /** A running total, in nanoseconds unless its name says otherwise. */
   sealed interface Counter {
     record Kind(String name) implements Counter {}
 
@@ -44,6 +49,8 @@ final class ThreadTimes {
       IDLE,
       STOLEN,
       WRITTEN_BYTES,
+      FLUSHES,
+      FLUSH_MILLIS,
       SENT_BYTES
     }
   }
@@ -54,7 +61,7 @@ final class ThreadTimes {
   private final Map<Counter, Long> totals = new HashMap<>();
 
   /** The totals so far, with those of threads that have ended since an earlier call. */
-  Map<Counter, Long> read(List<LocalProcess> processes) {
+  Map<Counter, Long> read(List<LocalProcess> processes, Path folder) {
     for (LocalProcess process : processes) {
       process.pid().ifPresent(pid -> read(process, Path.of("/proc/" + pid)));
     }
@@ -63,10 +70,22 @@ final class ThreadTimes {
       totals.put(Counter.Whole.IDLE, idle * TICK_NANOS);
       totals.put(Counter.Whole.STOLEN, field(MACHINE, "cpu ", STOLEN_TICKS) * TICK_NANOS);
       totals.put(Counter.Whole.SENT_BYTES, field(SOCKETS, "lo:", 1));
+      Path device = deviceOf(folder);
+      totals.put(Counter.Whole.WRITTEN_BYTES, field(device, "", WRITTEN_SECTORS) * SECTOR_BYTES);
+      totals.put(Counter.Whole.FLUSHES, field(device, "", FLUSHES));
+      totals.put(Counter.Whole.FLUSH_MILLIS, field(device, "", FLUSH_MILLIS));
     } catch (IOException _) {
-      // Not Linux.
+      // Not Linux, or the folder is on no disk.
     }
     return new HashMap<>(totals);
+  }
+
+  /** A process's own count has a whole piece of the cache for each page that it writes there. */
+  private static Path deviceOf(Path folder) throws IOException {
+    long device = (Long) Files.getAttribute(folder, "unix:dev");
+    long major = (device >> 8) & 0xfff;
+    long minor = (device & 0xff) | ((device >> 12) & 0xfff00);
+    return Path.of("/sys/dev/block/" + major + ":" + minor, "stat");
   }
 
   private void read(LocalProcess process, Path folder) {
@@ -74,7 +93,6 @@ final class ThreadTimes {
       for (Path thread : threads.toList()) {
         readThread(process, thread);
       }
-      note(folder, Counter.Whole.WRITTEN_BYTES, field(folder.resolve("io"), "write_bytes:", 1));
     } catch (IOException | UncheckedIOException _) {
       // The process or a thread has ended. The next reading makes up for the others.
     }
@@ -110,7 +128,8 @@ final class ThreadTimes {
   private static long field(Path file, String start, int place) throws IOException {
     for (String line : Files.readAllLines(file)) {
       if (line.strip().startsWith(start)) {
-        return Long.parseLong(line.strip().split("[: ]+", -1)[place]);
+        String[] fields = line.strip().split("[: ]+", -1);
+        return place < fields.length ? Long.parseLong(fields[place]) : 0;
       }
     }
     return 0;
