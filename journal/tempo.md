@@ -45,3 +45,17 @@ Short beats filled those cores and then made the wait longer, which is why they 
 
 `SharedBeat` became `Tempo`, and `Pace` keeps only one ledger's own state. Three that were listed with them stay, since they answer other questions.
 `WorkBudget` bounds the work in flight, `RequestBacklog` bounds a queue's memory, and `Deferral` batches a follower's applying.
+
+## Searches on a full machine
+
+We counted frames by kind on those four cores. In an overload, every answer is late. Leaders then asked who leads next door, probed every other path, and sent the spare everything at once.
+On starved cores that was 2,000 to 7,000 of about 20,000 frames a second, so a backlog made a trade dearer.
+
+A shared host now adds up to 150 ms of **slack** to those waits as its stretch goes from 1 to 2. A search for another path also waits as long as its host's own stalls have lately lasted. No election waits longer.
+
+| Frames a second at 3,000 trades, in turns of 10 s | No slack | Slack |
+|---|---|---|
+| Asking who leads, and answering | 569; 331; 0; 1,227; 719; 1,008 | 236; 94; 487; 1,222; 188; 42 |
+| Asking a follower again to confirm | 369; 258; 62; 468; 585; 451 | 232; 156; 296; 384; 315; 160 |
+
+The machine's speed changed more between turns than the slack did, so its gain in processor time did not show. The longer wait for a search was not timed.

@@ -241,7 +241,7 @@ public final class Host implements AutoCloseable {
       }
       long now = loop.nowMillis();
       turnMillis = now;
-      loop.stalls().setSlack(loop.tempo().slackMillis(now));
+      loop.stalls().setSlack(replicas.size() > 1 ? loop.tempo().slackMillis() : 0);
       gathering.step(now);
       long silentMillis = busyPeers.runTimers(now, suspect);
       loop.agenda().visit(now, stepper);

@@ -58,6 +58,9 @@ public final class Stalls {
   private long notedMillis;
   private int slackMillis;
 
+  /** The wait while a flood is on, however young it is. */
+  private long floodMillis;
+
   public void setSlack(int millis) {
     slackMillis = millis;
   }
@@ -66,9 +69,6 @@ public final class Stalls {
   public int slackMillis() {
     return slackMillis;
   }
-
-  /** The wait while a flood is on, however young it is. */
-  private long floodMillis;
 
   /**
    * The host has had nearly all the work that it can do. The wait is longer at once, but outlasts
@@ -110,6 +110,11 @@ public final class Stalls {
   public int patienceMillis(long nowMillis) {
     long leastMillis = flood.isOn(nowMillis) ? floodMillis : LEAST_PATIENCE_MILLIS;
     return (int) Math.max(leastMillis, remembered(nowMillis));
+  }
+
+  /** How much of that its stalls have added. */
+  public int learntMillis(long nowMillis) {
+    return patienceMillis(nowMillis) - LEAST_PATIENCE_MILLIS;
   }
 
   private long remembered(long nowMillis) {

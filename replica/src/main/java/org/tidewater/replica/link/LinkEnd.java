@@ -154,7 +154,7 @@ public final class LinkEnd {
   public long seekLeader(long nowMillis) {
     all.stir(link.number());
     announce(sent + rewound);
-    return paths.awaitAnswer(nowMillis + all.slackMillis());
+    return paths.awaitAnswer(nowMillis + all.searchSlackMillis(nowMillis));
   }
 
   /** Sends the probes of other paths that are due, and returns when more will be. */

@@ -77,6 +77,14 @@ public final class LinkEnds {
     return stalls.slackMillis();
   }
 
+  /**
+   * A search for another path costs dozens of frames. A host that keeps stalling is itself the
+   * likeliest reason for a late answer, and would search on all its links at once.
+   */
+  int searchSlackMillis(long nowMillis) {
+    return stalls.slackMillis() + stalls.learntMillis(nowMillis);
+  }
+
   /** Has the next step visit that end. */
   void stir(int number) {
     stepMillis[number] = 0;

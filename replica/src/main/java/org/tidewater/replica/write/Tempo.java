@@ -96,10 +96,8 @@ public final class Tempo {
    * How much longer than usual its leaders should wait before they look for other help. On a full
    * machine every answer is late, and each search only adds to the work.
    */
-  public int slackMillis(long nowMillis) {
-    return stretch > 1 && isBusy(nowMillis)
-        ? (int) (MOST_SLACK_MILLIS * (stretch - 1) / (MOST_STRETCH - 1))
-        : 0;
+  public int slackMillis() {
+    return (int) (MOST_SLACK_MILLIS * Math.max(0, stretch - 1) / (MOST_STRETCH - 1));
   }
 
   /** Hears how long an entry of neighbours' messages took, until its results were let go. */

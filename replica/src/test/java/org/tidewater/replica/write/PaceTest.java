@@ -183,12 +183,11 @@ class PaceTest {
 
   @ParameterizedTest
   @CsvSource({"79, 0", "85, 62", "100, 150"})
-  void onlyABusyHostOnAFullMachineWaitsLongerForAnswers(int fullPercent, int slackMillis) {
+  void onlyAHostOnAFullMachineWaitsLongerForAnswers(int fullPercent, int slackMillis) {
     Tempo host = new Tempo(() -> fullPercent);
     var _ = busyLeaf(host);
 
-    assertThat(host.slackMillis(2_400)).isEqualTo(slackMillis);
-    assertThat(host.slackMillis(10_000)).isZero();
+    assertThat(host.slackMillis()).isEqualTo(slackMillis);
   }
 
   private static Pace busyLeaf(Tempo host) {
