@@ -76,7 +76,8 @@ public record Packing(List<Operator> operators, int replicas) {
       rest.removeAll(roots);
       loops -= roots.size();
     }
-    List<List<LedgerName>> shares = inTiers(topology, rest, loops, traffic, ledger -> traffic.weightOnALoop(ledger, cores));
+    List<List<LedgerName>> shares =
+        inTiers(topology, rest, loops, traffic, ledger -> traffic.weightOnALoop(ledger, cores));
     int count = Math.ceilDiv(loops, LOOPS_A_PROCESS);
     for (int i = 0; i < count; i++) {
       List<List<LedgerName>> own = shares.subList(i * loops / count, (i + 1) * loops / count);
@@ -133,7 +134,11 @@ public record Packing(List<Operator> operators, int replicas) {
    * ledgers above the institutions, so those get loops of their own, which turn faster.
    */
   private static List<List<LedgerName>> inTiers(
-      Topology topology, List<LedgerName> ledgers, int loops, Traffic traffic, ToDoubleFunction<LedgerName> weight) {
+      Topology topology,
+      List<LedgerName> ledgers,
+      int loops,
+      Traffic traffic,
+      ToDoubleFunction<LedgerName> weight) {
     List<LedgerName> lower = new ArrayList<>(topology.names(LedgerKind.INSTITUTION));
     lower.removeIf(traffic::hasChildren); // They keep a hub's beat.
     List<LedgerName> upper = new ArrayList<>(ledgers);
@@ -143,7 +148,8 @@ public record Packing(List<Operator> operators, int replicas) {
     if (fewest > most) {
       return balance(ledgers, loops, weight);
     }
-    double share = upper.stream().mapToDouble(weight).sum() / ledgers.stream().mapToDouble(weight).sum();
+    double share =
+        upper.stream().mapToDouble(weight).sum() / ledgers.stream().mapToDouble(weight).sum();
     int upperLoops = Math.clamp(Math.round(loops * share), fewest, most);
     List<List<LedgerName>> shares = balance(upper, upperLoops, weight);
     shares.addAll(balance(lower, loops - upperLoops, weight));

@@ -134,7 +134,9 @@ public final class LinkEnd {
 
   /** How long the neighbour may be silent before its other replicas are asked who leads. */
   public int patienceMillis() {
-    return Math.clamp(acknowledgement.millis(), ACK_DELAY_MILLIS, RETRY_MILLIS) + SLACK_MILLIS + all.slackMillis();
+    return Math.clamp(acknowledgement.millis(), ACK_DELAY_MILLIS, RETRY_MILLIS)
+        + SLACK_MILLIS
+        + all.slackMillis();
   }
 
   /** Sends to a leader that may be any replica. */

@@ -39,7 +39,8 @@ public final class LinkEnds {
   private long messagesWaiting;
 
   /** Announces the new leader to every neighbour. */
-  public LinkEnds(LedgerReader ledger, Map<LedgerName, LinkCarrier> carriers, Stalls stalls, boolean cleared) {
+  public LinkEnds(
+      LedgerReader ledger, Map<LedgerName, LinkCarrier> carriers, Stalls stalls, boolean cleared) {
     this.stalls = stalls;
     this.ledger = ledger;
     this.links = ledger.links();

@@ -29,7 +29,10 @@ record Spending(CpuMeter.Use use, int settled) {
       lines.add(
           format(
               "Bytes:    %.1f KB a trade written, and %.1f KB sent; %d flushes a second, of %.1f ms",
- aTrade(Whole.WRITTEN_BYTES) / 1e3, aTrade(Whole.SENT_BYTES) / 1e3, 1_000 * use.of(Whole.FLUSHES) / Math.max(1, use.millis()), (double) use.of(Whole.FLUSH_MILLIS) / Math.max(1, use.of(Whole.FLUSHES))));
+              aTrade(Whole.WRITTEN_BYTES) / 1e3,
+              aTrade(Whole.SENT_BYTES) / 1e3,
+              1_000 * use.of(Whole.FLUSHES) / Math.max(1, use.millis()),
+              (double) use.of(Whole.FLUSH_MILLIS) / Math.max(1, use.of(Whole.FLUSHES))));
     }
     return lines;
   }
