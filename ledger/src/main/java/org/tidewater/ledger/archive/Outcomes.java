@@ -136,6 +136,10 @@ final class Outcomes {
     return spans.weightAt(clock.surelyPassedMillis());
   }
 
+  long touch(int bytes) {
+    return tape.touch(bytes);
+  }
+
   PageIndex index() {
     return index;
   }

@@ -36,7 +36,7 @@ public record Changes(
     } else if (row.hasListing()) {
       row.askToCancel();
       driver.changed(row);
-      naming.matching().cancel(row.number());
+      naming.matching().cancel(row.slot());
       if (!row.isMatched() && row.isOpen() && !row.hold().outlastsAnApproval()) {
         setHold(row, row.hold().heldBy(sender));
       }
