@@ -72,7 +72,7 @@ public final class Fixtures {
   @SuppressWarnings("UnusedVariable") // Unless something keeps it, the compiler drops the loads.
   private long loaded;
 
-  /** Call it just before each entry. */
+  /** Call it just before each run of entries. */
   public void load(Object ledger) {
     entries++;
     if (entries == FIRST_LISTING || entries % ENTRIES_A_LISTING == SECOND_LISTING) {
