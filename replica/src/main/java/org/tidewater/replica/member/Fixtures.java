@@ -40,8 +40,7 @@ public final class Fixtures {
 
   /** A usual entry asks these at most whether they have work, so what they hold is left out. */
   public static final Set<String> SELDOM_USED =
-      Set.of(
-          "Gazette", "Merge", "Rebuild", "Searches", "Suspense", "Timers", "UsedAttempts");
+      Set.of("Gazette", "Merge", "Rebuild", "Searches", "Suspense", "Timers", "UsedAttempts");
 
   /**
    * A {@link Field} would have code made and compiled for it alone, which costs more than it saves.
