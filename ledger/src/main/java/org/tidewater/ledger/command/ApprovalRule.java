@@ -82,6 +82,9 @@ public record ApprovalRule(
   }
 
   public boolean covers(Order order, Rulebook rulebook) {
+    if (!on) {
+      return false;
+    }
     if (!(order instanceof Order.Settle settle)) {
       return moves;
     } else if (moves && settle.scope().isInternal() && settle.gives() != null) {

@@ -72,17 +72,19 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
   private static final Field INSTRUCTED_DEADLINE = LAYOUT.moment();
   private static final Field BLOCKERS = LAYOUT.bits(16);
   private static final Field SCALED_FOR = LAYOUT.bits(31);
-  private static final Field CODE = LAYOUT.bits(32);
   private static final Field NUMBER = LAYOUT.word();
   private static final Field NOT_BEFORE = LAYOUT.word();
   private static final Field TIMER = LAYOUT.word();
-  private static final Field PRIORITY_REVISION = LAYOUT.word();
+  private static final Field PRIORITY_REVISION = LAYOUT.sideWord();
   private static final Field INSTRUCTED = LAYOUT.word();
   private static final Field FUNDED = LAYOUT.word();
-  private static final Field REFERENCE_DIGEST = LAYOUT.word();
+  private static final Field REFERENCE_DIGEST = LAYOUT.bits(32);
+  private static final Field CODE = LAYOUT.bits(32);
+  private static final Field EVENT = LAYOUT.sideWord();
   private static final Field ARCHIVE_KEY = LAYOUT.word();
 
   static final int WIDTH = LAYOUT.words();
+  static final int SIDE_WIDTH = LAYOUT.sideWords();
 
   private final Rows<Details> rows;
 
@@ -90,8 +92,13 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
   private @Nullable Reference reference;
 
   public InstructionRow(Rows<Details> rows, int slot) {
-    super(rows, slot);
+    super(rows, slot, WIDTH, SIDE_WIDTH);
     this.rows = rows;
+  }
+
+  @Override
+  protected int sideWords() {
+    return SIDE_WIDTH;
   }
 
   // What it was instructed to do.
@@ -484,6 +491,15 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
     }
   }
 
+  /** Of the outcome of an internal one, which may come in the command that instructs it; or 0. */
+  public long event() {
+    return get(EVENT);
+  }
+
+  public void noteEvent(long event) {
+    set(EVENT, event);
+  }
+
   // Where it is filed.
 
   public long timerMillis() {
@@ -512,13 +528,13 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
     set(MAY_BE_WAITING, true);
   }
 
-  /** Under which {@link InstructionTable} has it. */
+  /** As much of the digest under which {@link InstructionTable} has it as an index keeps. */
   public long referenceDigest() {
-    return get(REFERENCE_DIGEST);
+    return get(REFERENCE_DIGEST) << Integer.SIZE;
   }
 
   void setReferenceDigest(long digest) {
-    set(REFERENCE_DIGEST, digest);
+    set(REFERENCE_DIGEST, digest >>> Integer.SIZE);
   }
 
   /** Only for looking ahead, so a restore leaves it out. */

@@ -22,6 +22,7 @@ import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.tape.Tape;
 import org.tidewater.ledger.view.OldPostings;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -31,6 +32,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  * each command, so that a statement need not read from the beginning and old pages can go.
  */
 public final class Journal {
+  private static final int USUAL_LINE_BYTES = 80;
   private static final int CARRIED_PER_COMMAND = 16;
   private static final int IDLE_CARRY_MILLIS = 1_000;
 
@@ -87,6 +89,16 @@ public final class Journal {
   public void post(Account account, Asset asset, long amount, long balance, Cause cause) {
     lines.post(context.nowMillis(), account, asset, amount, balance, cause);
     noteChange();
+  }
+
+  /** Only starts the loads of where so many more lines will go. */
+  public long touchLines(int count) {
+    return tape.touch(USUAL_LINE_BYTES * count);
+  }
+
+  /** The same for what a posting under this hash will read. */
+  public long touch(HashLock hash) {
+    return lines.touch(hash);
   }
 
   public void record(Action action) {
