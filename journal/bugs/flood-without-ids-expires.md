@@ -27,4 +27,5 @@ The pacer [counts the wait for the channel](../pacing-notes.md), and refuses wha
 
 ## Test
 
-`OverloadTest.norDoesOneBetweenTwoDesks`, and the cases by name there, in `OverloadByNameTest` and in `AuctionTest`. `norDoesEitherWithNoIds`, `norDoesOneAtATenth`, `norDoSlowerOnesWithNoId`, `andAStillGreaterOneWithNoIds` and `aDateThatOpensOnANetworkThatOthersOverload` are expected to fail.
+`OverloadTest.norDoesOneBetweenTwoDesks`, and the cases by name there, in `OverloadByNameTest` and in `AuctionTest`. `norDoesOneAtATenth` and `norDoSlowerOnesWithNoId` are expected to fail.
+With [wide notes](../wide-notes.md), the spell at a fifth, the floods behind a slow bank and the date in an overload lose none.

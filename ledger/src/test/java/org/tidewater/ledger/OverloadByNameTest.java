@@ -86,7 +86,6 @@ class OverloadByNameTest {
 
   /** A dated trade needs notes even if it has an id. */
   @Test
-  @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
   void aDateThatOpensOnANetworkThatOthersOverload() {
     List.of(false, true).forEach(hasIds -> assertNoneIsLostOrLate(openDateInOverload(hasIds)));
   }
@@ -132,7 +131,6 @@ class OverloadByNameTest {
   }
 
   @Test
-  @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
   void andAStillGreaterOneWithNoIds() {
     List.of(1_500, 2_000, 3_000)
         .forEach(rate -> assertNoneIsLostOrLate(floodWithMostSellersAway(false, rate)));

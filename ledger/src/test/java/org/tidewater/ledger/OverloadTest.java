@@ -400,7 +400,6 @@ class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
   void norDoesEitherWithNoIds() {
     assertNoneWithNoIdIsLostInALongSpell(5);
   }

@@ -433,6 +433,11 @@ class TrunkTest {
     assertSilence();
   }
 
+  @Test
+  void evenIfItsLastBodyOvertakesTheAnswerToACallUnderAnotherCard() {
+    eachSideEndsWithAllThatTheOtherSaidWhateverIsLost(-3318);
+  }
+
   /** Counts up to each counterparty, and after a restart says it all again, as matching does. */
   private static class Reciter implements Counterparties.Listener {
     final Map<String, Integer> said = new TreeMap<>();

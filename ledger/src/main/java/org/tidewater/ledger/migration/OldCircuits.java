@@ -86,7 +86,7 @@ final class OldCircuits {
       copy.bytes(4 * Integer.BYTES + Long.BYTES)
           .out()
           .writeInt(Math.min(in.readInt(), Dialect.PRIVATE_LEVEL));
-      copy.bytes(Long.BYTES).zeros(1).skip(Long.BYTES).list(copy::text);
+      copy.bytes(Long.BYTES).zeros(1 + Long.BYTES).skip(Long.BYTES).list(copy::text);
       if (isInUse && isLive.test(number)) {
         kept.add(copy.out());
       }

@@ -35,6 +35,8 @@ final class Circuit {
   private static final byte[] OFFERS_GCM = {0, 0x6c, (byte) 0xe3, 0x33};
 
   private static final byte[] NO_PART = {};
+  private static final long NO_PAIR = 0;
+  private static final long PAIRS = -1;
   private static final int FIRST_CALL_MILLIS = 1_000;
   private static final int MOST_DOUBLINGS = 4;
   private static final int BACKLOG_LASTS_MILLIS = 2_000;
@@ -62,6 +64,9 @@ final class Circuit {
   // The session's halves, drawn by its caller and by the other. The first session needs no call.
   private long call;
   private long answer;
+
+  /** Under which pair of cards bodies have come since it called: none, that one, or several. */
+  private long droppedPair = NO_PAIR;
 
   private int sent;
   private int received;
@@ -205,6 +210,7 @@ final class Circuit {
     isCalling = true;
     call = post.draws.next();
     answer = 0;
+    droppedPair = NO_PAIR;
     failures = 0;
     signal(Signal.CALL);
     planRetry();
@@ -289,6 +295,7 @@ final class Circuit {
   void receive(Parcel parcel, PairKey key, Parcel.Postmark postmark) {
     boolean isSignal = parcel.kind() == Parcel.Kind.SIGNAL;
     if (isCalling && !isSignal) {
+      droppedPair = droppedPair == NO_PAIR || droppedPair == parcel.pair() ? parcel.pair() : PAIRS;
       insist();
       return;
     }
@@ -315,7 +322,7 @@ final class Circuit {
         ByteReader in = new ByteReader(text);
         Signal signal = in.readEnum(Signal.values());
         keys.use(key, signal == Signal.CALL);
-        hear(signal, in.readLong(), in.readLong());
+        hear(signal, in.readLong(), in.readLong(), parcel.pair());
       } else {
         take(parcel.kind(), text);
       }
@@ -336,11 +343,14 @@ final class Circuit {
     post.tell(listener -> listener.received(counterparty, new ByteReader(body)));
   }
 
-  private void hear(Signal signal, long theirCall, long theirAnswer) {
+  private void hear(Signal signal, long theirCall, long theirAnswer, long pair) {
     switch (signal) {
       case CALL -> called(theirCall);
       case ANSWER -> {
-        if (isCalling && theirCall == call) {
+        if (isCalling && theirCall == call && droppedPair != NO_PAIR && droppedPair != pair) {
+          // A trunk keeps order only under one pair of cards, so that may have followed this.
+          renew();
+        } else if (isCalling && theirCall == call) {
           answer = theirAnswer;
           connect();
         } else if (theirCall != call || theirAnswer != answer) {
@@ -387,7 +397,7 @@ final class Circuit {
               .writeInt(theirBacklog)
               .writeLong(heardMillis)
               .writeInt(failures);
-          out.writeInt(counterparty.level()).writeLong(retryMillis).writeBoolean(isWide);
+          out.writeInt(counterparty.level()).writeLong(retryMillis).writeBoolean(isWide).writeLong(droppedPair);
         }),
         out -> out.writeList(waiting, (body, _) -> out.writeBytes(body)));
   }
@@ -409,6 +419,7 @@ final class Circuit {
     counterparty.setLevel(in.readInt());
     retryAt(in.readLong());
     isWide = in.readBoolean();
+    droppedPair = in.readLong();
     unsent.addAll(in.readList(ByteReader::readBytes));
     post.queuedBodies += unsent.size();
   }
