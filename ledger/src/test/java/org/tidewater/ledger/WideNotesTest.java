@@ -137,7 +137,11 @@ class WideNotesTest {
     for (int step = 0; step < 200; step++) {
       net.hops.clear();
       for (String talker : talkers.split(" ", -1)) {
-        all.stream().filter(one -> one.name.equals(talker)).findAny().orElseThrow().send("beta", step);
+        all.stream()
+            .filter(one -> one.name.equals(talker))
+            .findAny()
+            .orElseThrow()
+            .send("beta", step);
       }
       net.pass(10);
       for (Hop hop : net.hops) {

@@ -2,7 +2,6 @@ package org.tidewater.ledger.mail;
 
 import static java.util.Objects.requireNonNull;
 
-import org.tidewater.protocol.value.Dialect;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -20,6 +19,7 @@ import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Address;
+import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
@@ -109,7 +109,8 @@ public final class Mailbox {
     if (boxes.find(address) != null) {
       return;
     }
-    if ((boxes.size() < room() || makeRoomFor(tenant)) && mayPassUp(tenant, BOXES_SHARE_OF_LINK, 1)) {
+    if ((boxes.size() < room() || makeRoomFor(tenant))
+        && mayPassUp(tenant, BOXES_SHARE_OF_LINK, 1)) {
       boxes.add(address, tenant, label);
       passUp(new Message.Box(address));
     } else {
@@ -278,7 +279,9 @@ public final class Mailbox {
 
   /** This ledger's own mail is bounded by its counterparties' boxes. */
   private boolean mayPassUp(Tenant tenant, int shareOfLink, int weight) {
-    if (parent == null || tenant.link == null || tenant.mayAddTo(parent, share(shareOfLink), weight)) {
+    if (parent == null
+        || tenant.link == null
+        || tenant.mayAddTo(parent, share(shareOfLink), weight)) {
       return true;
     }
     context.raise(Alarm.MAIL_FLOOD);

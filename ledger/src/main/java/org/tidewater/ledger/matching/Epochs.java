@@ -1,6 +1,5 @@
 package org.tidewater.ledger.matching;
 
-import org.tidewater.protocol.value.Dialect;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -10,6 +9,7 @@ import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Timers;
+import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
@@ -104,7 +104,9 @@ final class Epochs {
                 .writeBytes(next.toByteArray())
                 .writeList(
                     putOff,
-                    (heard, to) -> to.writeInt(heard.pair).writeBytes(heard.note.toBytes(Dialect.THIRD_LEVEL))),
+                    (heard, to) ->
+                        to.writeInt(heard.pair)
+                            .writeBytes(heard.note.toBytes(Dialect.THIRD_LEVEL))),
         in -> {
           current.or(BitSet.valueOf(in.readBytes()));
           next.or(BitSet.valueOf(in.readBytes()));

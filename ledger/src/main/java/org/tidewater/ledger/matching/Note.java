@@ -1,11 +1,11 @@
 package org.tidewater.ledger.matching;
 
-import org.tidewater.protocol.value.Dialect;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.seal.Mark;
 import org.tidewater.protocol.value.CurrencyScales;
 import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.wire.ByteReader;

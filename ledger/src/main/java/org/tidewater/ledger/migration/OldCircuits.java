@@ -1,6 +1,5 @@
 package org.tidewater.ledger.migration;
 
-import org.tidewater.protocol.value.Dialect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.tidewater.ledger.section.StoredSections;
 import org.tidewater.protocol.value.CardKey;
+import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;

@@ -1,7 +1,7 @@
 package org.tidewater.ledger.pair;
 
-import java.util.ArrayList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.tidewater.ledger.table.Frozen;
@@ -72,7 +72,6 @@ final class Channel {
   private int level = Dialect.FIRST_LEVEL;
 
   private boolean takesWide;
-
 
   private int acknowledged;
   private int received;

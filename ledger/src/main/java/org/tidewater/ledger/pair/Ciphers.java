@@ -1,8 +1,5 @@
 package org.tidewater.ledger.pair;
 
-import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
-import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Envelope;
@@ -10,7 +7,6 @@ import org.tidewater.protocol.value.Hasher;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
-import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**

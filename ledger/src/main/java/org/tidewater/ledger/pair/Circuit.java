@@ -1,12 +1,10 @@
 package org.tidewater.ledger.pair;
 
-import org.jspecify.annotations.Nullable;
-import org.tidewater.protocol.value.Secret;
-import org.tidewater.protocol.value.Dialect;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.PairKey;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Timers;
@@ -14,6 +12,8 @@ import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.message.Message.Carried.Fate;
 import org.tidewater.protocol.value.CardKey;
+import org.tidewater.protocol.value.Dialect;
+import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.MalformedException;
@@ -299,8 +299,7 @@ final class Circuit {
       insist();
       return;
     }
-    byte[] text =
-        parcel.open(post, key.inward(), isSignal ? Parcel.Place.ANY : place(received));
+    byte[] text = parcel.open(post, key.inward(), isSignal ? Parcel.Place.ANY : place(received));
     hasReached = true;
     hasSpoken |= !isSignal;
     if (text == null) {
@@ -397,7 +396,10 @@ final class Circuit {
               .writeInt(theirBacklog)
               .writeLong(heardMillis)
               .writeInt(failures);
-          out.writeInt(counterparty.level()).writeLong(retryMillis).writeBoolean(isWide).writeLong(droppedPair);
+          out.writeInt(counterparty.level())
+              .writeLong(retryMillis)
+              .writeBoolean(isWide)
+              .writeLong(droppedPair);
         }),
         out -> out.writeList(waiting, (body, _) -> out.writeBytes(body)));
   }

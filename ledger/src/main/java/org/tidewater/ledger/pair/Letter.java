@@ -119,7 +119,8 @@ record Letter(
       int salt = ByteReader.intAt(sealed, 0);
       int length = sealed.length - Integer.BYTES;
       text =
-          post.gcm.open(keyOf(post, key), note.address().bits(), salt, sealed, Integer.BYTES, length);
+          post.gcm.open(
+              keyOf(post, key), note.address().bits(), salt, sealed, Integer.BYTES, length);
     }
     if (text == null && mayBeOld && !isLikelyOld) {
       text = post.oldCipher.openNote(key, note.address(), sealed);

@@ -1,7 +1,5 @@
 package org.tidewater.ledger.pair;
 
-import org.tidewater.protocol.value.Tree;
-import org.tidewater.protocol.value.Dialect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -10,9 +8,10 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.mail.Mailbox;
 import org.tidewater.ledger.table.Rows;
+import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Secret;
-import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.value.Tree;
 
 /** What a ledger's counterparties, circuits and trunks share. */
 final class Post {

@@ -17,7 +17,8 @@ public final class Envelope {
   /** Keeps the array. */
   public Envelope(byte[] sealed) {
     if (sealed.length != BYTES && sealed.length != WIDE_BYTES) {
-      throw new IllegalArgumentException("an envelope has " + BYTES + " or " + WIDE_BYTES + " bytes");
+      throw new IllegalArgumentException(
+          "an envelope has " + BYTES + " or " + WIDE_BYTES + " bytes");
     }
     this.sealed = sealed;
   }
