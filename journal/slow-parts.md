@@ -34,6 +34,28 @@ A slow follower never raised the median, before or after. The simulated keeper s
 | A handover waited for the successor's answer, which a thin link never gave within 300 ms | The invitation then follows the last entry |
 | A detour was left as soon as the direct path answered, however late | The direct path must be within 300 ms of the detour |
 
+On real processes, with the cash root's keeper at 160 ms a sync, all 800 trades then settled and the longest took 1.0 s (`eb37a30b`, one run).
+
+## What we got wrong
+
+- In that run the ledger stayed covered. One sync released five answers, and each took its allowance off the arrears. Now only the one that ends a wait does.
+- On a starved machine, twice as many ledgers gave their keeper up for slowness as for silence. So an answer is also allowed the time that its entry took to commit.
+- When every disk turned slow, followers seemed quick with each other, since an echo waits for no sync. `FailoversInTurnTest` caught the handovers. A follower now adds its usual sync, and says nothing if its disk is slow.
+
+## The keeper's own sync
+
+In a profile of the full network, keepers and feeding them took about 3.5% of the processor time, and the sync of the keeper's log was the largest part. That log grew with each write, so each sync waited for the file system's journal.
+
+| 12 KB and a sync, three rounds of 300 on a busy machine | Median, ms | Processor time, µs |
+|---|---|---|
+| Open, append, close, open, `fsync` (0.5.0) | 0.76 to 1.11 | 305 to 425 |
+| Append to an open file, `fdatasync` | 0.74 to 0.96 | 281 to 363 |
+| **Write over old blocks, `fdatasync`** | 0.32 to 0.37 | 114 to 134 |
+
+So each file of that log is now written over the one before last, with a salt in its checksums. Filling a new file with zeros would have doubled the bytes. Each new file costs a sync for every ledger, so a keeper of hundreds makes them up to 32 MiB. Neither gain was measured on a whole network.
+
+Each entry is still written twice, to that log and to its ledger's own file. That is about 5 KB of a trade's bytes. Writing it once would need the ledgers' files to point into a shared log that is compacted.
+
 ## Options that lost
 
 - **A limit on how many entries the keeper may lag.** An entry is 1 ms at a root and 125 ms at a leaf.
@@ -44,7 +66,7 @@ A slow follower never raised the median, before or after. The simulated keeper s
 ## What is left
 
 - Slowness under the thresholds is borne: about 60 ms at a keeper, 100 ms of a leader's round trip or sync, and 150 ms to a neighbour. It adds to each commit, and no queue grows.
-- A leader does not hand over during a flood, or on a machine that is 85% busy. It could not tell its own slowness from the load's, and admission then refuses the excess.
+- A leader does not hand over during a flood, or on a machine that is 85% busy. It could not tell its own slowness from the load's, and admission then refuses the excess. One that was invited to lead stays for 30 s.
 
 ## Tests
 

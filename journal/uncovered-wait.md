@@ -29,6 +29,8 @@ These are from the simulator, with eight ledgers on machines of their own and 14
 | Uncovered, a tag every 200 ms | 353 | 495 | 291 |
 | Uncovered, a tag on the bookmark's beat | 249 | 345 | 708 |
 
+On real processes with their four cores full, we switched between the two every 6 s while the keeper was paused. That was 86 ledgers at 100 trades a second, with only the quick compiler. The medians were 448, 425 and 453 ms with a tag about every 200 ms, and 582, 381 and 400 on the beat. Both took 2.5 to 2.8 cores. So a full machine gains little.
+
 Each tag costs the child two entries and the referee one. So a referee now logs all the swaps that are waiting in one entry, and the beat lengthens on a full machine.
 A ledger remembers 5,120 tags, which is now four minutes of being uncovered, and was seventeen. A referee that goes back further than that, unnoticed, halts its child.
 

@@ -22,4 +22,12 @@ None shows it. `LostSiteTest` cuts off every leader and keeper in the simulator,
 We also drew 447 simulated cuts of a site that held a mix of leaders, followers and keepers, each within 120 ms of a handover, with bookmarks on. Every trade settled within 3.9 s of the cut, and the stall was 8 s.
 Reading the stream, the Java client and the connections between peers found no wait of that length.
 
+A stream begins with a fresh read, which those cuts lacked. In 120 more, with reads at both survivors, the slowest read took 1.7 s. So the replicas are not where the stall is.
+
+`bench --cut-site` now silences a site with its keepers, and a run that fails keeps its logs. Two runs on 86 ledgers and four full cores told nobody late. They showed three things:
+
+- **The bank's giving up was chance.** Every leader logs that line 5.5 to 8 s after a cut: up to 5 s without a receipt, and 3 s to close.
+- **The return is worse than the cut,** where cores are full. The longest waits were 2.8 and 3.1 s after the cut, and 3.6 and 9.7 s after the return. Hardly a leader changed then. Followers catch up and keepers take bases, and we did not profile which costs more.
+- The run on 246 machines had a p99 of 12.2 s at that time, so the late outcomes may be only the tail of a queue. Clients' handshakes made such a queue after each failover, and clients now keep their connections standing. That is a guess until the run is repeated.
+
 `bench --lose-site` kills one replica of every ledger at once. On `full` at 5,000 a second, on one machine, it [told nobody late in two runs](../one-budget-of-work.md#at-full-size). That is a tenth of the rate above, and a killed process is missed sooner than one that is cut off.

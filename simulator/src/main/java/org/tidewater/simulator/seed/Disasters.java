@@ -96,12 +96,13 @@ final class Disasters {
     }
     boolean out = dice.percent(70);
     Fault fault =
-        switch (dice.nextInt(7)) {
+        switch (dice.nextInt(8)) {
           case 0, 1 -> faults.crash(keeper);
           case 2 -> faults.stop(keeper);
           case 3 -> faults.fill(keeper);
           case 4 -> faults.clog(ledger);
           case 5 -> faults.spoil(ledger, draws.weather(30));
+          case 6 -> faults.slowDisk(keeper, (int) dice.anyScale(5_000, 700_000));
           default -> faults.cut(ledger, out, !out || dice.nextBoolean());
         };
     afflictions.merge(keeper, 1, Integer::sum);

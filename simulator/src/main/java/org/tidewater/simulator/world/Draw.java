@@ -17,7 +17,7 @@ public enum Draw {
   TIGHT_LIMITS,
   KEEPERS,
   KEEPER_FAULTS,
-  /** The part that is slow is a keeper's disk. */
+  /** The part that is slow is a keeper's link, which is too thin for the load. */
   SLOW_KEEPER,
   DISASTERS,
   CHEATERS,
