@@ -57,7 +57,8 @@ public final class SlowParts {
   void run() {
     List<LedgerName> all = List.copyOf(cluster.topology().names());
     run(
-        dice.unless(Draw.SLOW_KEEPER, SlowPart.KEEPERS_THIN_LINK, dice.pick(List.of(SlowPart.values()))),
+        dice.unless(
+            Draw.SLOW_KEEPER, SlowPart.KEEPERS_THIN_LINK, dice.pick(List.of(SlowPart.values()))),
         (int) dice.anyScale(dice.unless(Draw.SLOW_KEEPER, 100, 10), 1_000),
         dice.nextBoolean() ? all : List.of(dice.pick(all)),
         dice.percent(70));
