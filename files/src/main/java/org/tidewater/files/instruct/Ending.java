@@ -26,7 +26,7 @@ final class Ending {
   private static final String SHORT = "the row has fewer fields than the header";
   private static final String OPEN =
       "the file stops in this cell, which could be the start of another value";
-  private static final String ADVICE =
+  static final String ADVICE =
       ", so the file may have been cut off; if it is whole, end it with a line break";
 
   private static final Pattern ENDS_IN_ZONE =
@@ -175,7 +175,7 @@ final class Ending {
     return !layout.text(row, Column.TICKET).isEmpty();
   }
 
-  private static boolean endsInLineBreak(byte[] bytes) {
+  static boolean endsInLineBreak(byte[] bytes) {
     int end = bytes.length - 1;
     while (end > 0 && BLANKS.indexOf(bytes[end]) >= 0) {
       end--;

@@ -5,10 +5,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +15,8 @@ import org.tidewater.api.json.SupplyRequest;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.api.text.Decimals;
 import org.tidewater.files.Encoding;
+import org.tidewater.files.FileException;
+import org.tidewater.files.Problem;
 import org.tidewater.files.csv.CsvRow;
 import org.tidewater.files.csv.CsvTable;
 import org.tidewater.files.iso.Aliases;
@@ -43,9 +43,7 @@ public final class SetupFiles {
   }
 
   public List<String> accounts(Path file) throws IOException {
-    Set<String> accounts = new LinkedHashSet<>();
-    CsvTable.of(ACCOUNT).read(file, row -> accounts.add(account(row, ACCOUNT)));
-    return List.copyOf(accounts);
+    return read(file, CsvTable.of(ACCOUNT), this::accountToOpen).stream().distinct().toList();
   }
 
   /**
@@ -58,7 +56,7 @@ public final class SetupFiles {
         file,
         new CsvTable(List.of(ACCOUNT, ASSET, AMOUNT), List.of(REFERENCE)),
         row -> {
-          String account = account(row, ACCOUNT);
+          String account = accountToOpen(row);
           Asset asset = asset(row);
           String own = prefix + " " + asset.code() + " " + Aliases.of(account);
           refuseRepeat(seen, own, row, ASSET);
@@ -94,7 +92,20 @@ public final class SetupFiles {
     String source = file.toString();
     table.read(source, new ByteArrayInputStream(bytes), row -> numbers.observe(row.text(AMOUNT)));
     table.read(source, new ByteArrayInputStream(bytes), row -> all.add(reader.apply(row)));
+    if (!Ending.endsInLineBreak(bytes)) {
+      // What is opened or booked cannot be loaded again, and no counterparty checks it.
+      throw new FileException(
+          source, List.of(new Problem(0, "", "the last row has no line break" + Ending.ADVICE)));
+    }
     return all;
+  }
+
+  private String accountToOpen(CsvRow row) {
+    String account = row.text(ACCOUNT);
+    if (!account.contains("/") && TotalRows.isSumLabel(account)) {
+      throw row.problem(ACCOUNT, "this looks like a row of sums; remove it");
+    }
+    return account(row, ACCOUNT);
   }
 
   private String account(CsvRow row, String column) {

@@ -30,6 +30,10 @@ final class TotalRows {
 
   private TotalRows() {}
 
+  static boolean isSumLabel(String cell) {
+    return SUM_LABELS.contains(Titles.key(cell));
+  }
+
   /** What a row above the header states, as it is written. */
   static Map<Total, String> above(ColumnLayout layout, CsvRecord row) {
     Map<Total, String> sums = sums(layout, row);
@@ -87,7 +91,7 @@ final class TotalRows {
       if (cell.isEmpty()) {
         continue;
       }
-      if (SUM_LABELS.contains(Titles.key(cell))) {
+      if (isSumLabel(cell)) {
         hasLabel = true;
       } else if (column == Column.AMOUNT) {
         sums.put(Total.CONTROL_TOTAL, cell);

@@ -52,6 +52,25 @@ class SetupFilesTest {
         .hasMessageContaining(reason);
   }
 
+  @Test
+  void aRowOfSumsOpensNoAccount() throws IOException {
+    Path file = write("account,asset,amount\nf/a,USD,5.00\nTotal,USD,5.00\n");
+
+    assertThatThrownBy(() -> files.positions(file, "opening")).hasMessageContaining("row of sums");
+    assertThatThrownBy(() -> files.accounts(file)).hasMessageContaining("row of sums");
+    assertThat(files.accounts(write("account\nf/total\n"))).containsExactly("f/total");
+  }
+
+  @Test
+  void aFileThatStopsInItsLastRowGivesNothing() throws IOException {
+    Path file = write("reference,from,to,account,asset,amount\nm1,f/a,f/b,f/b,USD,12");
+
+    assertThatThrownBy(() -> files.moves(file)).hasMessageContaining("cut off");
+    assertThatThrownBy(() -> files.positions(file, "opening")).hasMessageContaining("cut off");
+    assertThatThrownBy(() -> files.accounts(write("account\nf/equ")))
+        .hasMessageContaining("cut off");
+  }
+
   private Path write(String text) throws IOException {
     return Files.writeString(Files.createTempFile(folder, "rows", ".csv"), text);
   }
