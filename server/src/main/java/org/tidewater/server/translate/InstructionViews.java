@@ -111,7 +111,7 @@ public final class InstructionViews {
         instruction.match() == null ? null : instruction.match().counterpartyCancels(),
         MatchViews.nearMiss(instruction),
         FailViews.businessDay(standing == null ? null : standing.schedule()),
-        instruction.asLost() != null && instruction.asLost().settledOtherwise() ? true : null,
+        (instruction.asLost() != null && instruction.asLost().settledOtherwise()) ? true : null,
         order instanceof Order.Settle settle
             ? Description.ofLine(settle.remarks().description())
             : null,
