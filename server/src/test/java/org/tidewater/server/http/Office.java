@@ -81,7 +81,12 @@ final class Office implements AutoCloseable {
     assertThat(paid.path("status").stringValue()).isEqualTo("locked");
     Attempt attempt;
     synchronized (rig.reserve) {
-      attempt = ((Message.Locked) rig.reserve.links().get(CHILD).after(0, 1).getFirst()).attempt();
+      attempt =
+          rig.reserve.links().get(CHILD).after(0, 2).stream()
+              .filter(sent -> !(sent instanceof Message.Speaks))
+              .map(sent -> ((Message.Locked) sent).attempt())
+              .findFirst()
+              .orElseThrow();
     }
     fromChild(new Message.Claim(Tree.CASH, attempt, CHILDS_SECRET));
     JsonNode receipt = succeed(desk, "instructions", receipt("in", account).build());
