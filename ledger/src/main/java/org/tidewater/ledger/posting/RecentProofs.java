@@ -24,6 +24,11 @@ final class RecentProofs {
     return hashes.has(LineFormat.slotOf(hash), hash);
   }
 
+  long touch(HashLock hash) {
+    int slot = LineFormat.slotOf(hash);
+    return hashes.touch(slot) + references[REFERENCE_BYTES * slot] + checksums[slot];
+  }
+
   void add(HashLock hash) {
     int slot = LineFormat.slotOf(hash);
     hashes.set(slot, hash);
