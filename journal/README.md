@@ -136,6 +136,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [First settlement](first-settlement.md) | Which commit is the baseline, and what did it do? |
 | [The client's path](client-path.md) | What does an instruction cost outside the ledger, and would a compact protocol pay? |
 | [The busiest loops](busy-loops.md) | What fills a root's loop and a dealer's, and would shorter or shared messages pay? |
+| [Cheaper roots](flat-roots.md) | What does a trade cost a root, and why is its loop never full? |
 | [Noisy readers](noisy-readers.md) | How are reads kept from delaying the trades that share their loop? |
 | [Crossed twins](crossed-twins.md) | When may two different common ids match? |
 | **The checks** | |
