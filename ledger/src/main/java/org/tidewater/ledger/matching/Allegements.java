@@ -2,9 +2,10 @@ package org.tidewater.ledger.matching;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Allegement;
 import org.tidewater.ledger.command.Field;
@@ -73,8 +74,8 @@ public final class Allegements {
   }
 
   private boolean resemblesOwn(Listing theirs, int reach) {
-    return listings.likenesses().hasAnyLike(theirs)
-        || listings.unmatched().stream()
+    return listings.likenesses(theirs.pair()).hasAnyLike(theirs)
+        || listings.unmatched(theirs.pair()).stream()
             .anyMatch(own -> nearMisses.resemblesAny(theirs, own, reach));
   }
 
@@ -108,12 +109,15 @@ public final class Allegements {
         false);
   }
 
-  /** The oldest unmatched instructions here of which it may be, or have been, the near miss. */
-  public LongStream partiesLike(Stir theirs) {
-    return listings.unmatched().stream()
+  /**
+   * The slots of the oldest unmatched instructions here of which it may be, or have been, the near
+   * miss.
+   */
+  public IntStream partiesLike(Stir theirs) {
+    return listings.unmatched(theirs.pair()).stream()
         .flatMap(own -> nearMisses.candidates(theirs.pair(), theirs.terms(), own))
-        .mapToLong(Listing::party)
-        .sorted()
+        .sorted(Comparator.comparingLong(Listing::party))
+        .mapToInt(Listing::holder)
         .distinct()
         .limit(MOST_ALIKE);
   }

@@ -2,17 +2,22 @@ package org.tidewater.ledger.matching;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.CommonId;
+import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
+import org.tidewater.ledger.context.Sweeps;
 import org.tidewater.ledger.matching.Listing.State;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Index;
@@ -30,31 +35,42 @@ final class Listings {
 
   private final Context context;
   private final Fit fit;
-  private final Rows<Void> rows = new Rows<>(Listing.WIDTH);
+  private final Rows<Void> rows = new Rows<>(Listing.WIDTH, Listing.SIDE_WIDTH);
   private final Index byHash = new Index();
-  private final Index byParty = new Index();
+  private final LongToIntFunction slotOfParty;
   private final TermsIndex guessing;
+  private final Unfiled unfiled;
   private final TermsIndex waiting;
   private final TermsIndex open;
   private final TermsIndex returnedTickets;
   private final List<TermsIndex> unmatched;
   private final TermsIndex alleged;
   private final NavigableMap<Long, Integer> allegedByNumber = new TreeMap<>();
-  private final Likenesses likenesses = new Likenesses();
+  private final Likenesses likenesses = new Likenesses(this::at);
   private final Timers timers = new Timers();
-  private final Sweep sweep = new Sweep(slot -> at(slot).number());
-  private final Sweep epochSweep = new Sweep(slot -> at(slot).number());
+  private final Sweeps sweeps = new Sweeps(slot -> at(slot).number());
+  private final Sweep sweep = sweeps.newSweep();
+  private final Sweep epochSweep = sweeps.newSweep();
 
   /** Of the listings that are each counterparty's doing. */
   private final Counts theirs = new Counts();
 
-  private long lastNumber;
+  /** By the slot of each instruction here: that of its listing plus one, unless that is closed. */
+  private int[] byParty = {};
+
   private @Nullable Consumer<Allegements.Stir> listener;
 
-  Listings(Context context, Fit fit) {
+  private long lastNumber;
+
+  /** Of those that are this ledger's. */
+  private int unmatchedCount;
+
+  Listings(Context context, Fit fit, LongToIntFunction slotOfParty) {
+    this.slotOfParty = slotOfParty;
     this.context = context;
     this.fit = fit;
     guessing = new TermsIndex(rows, fit);
+    unfiled = new Unfiled(context.salt());
     waiting = new TermsIndex(rows, fit);
     open = new TermsIndex(rows, fit);
     returnedTickets = new TermsIndex(rows, fit);
@@ -106,30 +122,50 @@ final class Listings {
   }
 
   private void file(Listing listing) {
-    epochSweep.add(listing.slot());
-    sweep.add(listing.slot());
+    sweeps.add(listing.slot());
     if (listing.party() == 0) {
       theirs.add(listing.pair(), 1);
-    } else {
-      byParty.add(digestOfParty(listing.party()), listing.slot());
     }
     fileByState(listing);
   }
 
   private void fileByState(Listing listing) {
+    fileByParty(listing, listing.slot());
     TermsIndex index = indexOf(listing);
     if (index != null) {
-      index.add(listing);
-      likenesses.count(listing, 1);
+      unmatchedCount += listing.party() == 0 ? 0 : 1;
+      if (!unfiled.add(listing)) {
+        fileByTerms(listing, index);
+      }
     }
     if (listing.state().hasHash()) {
       byHash.add(digestOf(listing), listing.slot());
+      setTimer(listing);
     }
     if (listing.state() == State.ALLEGED) {
       allegedByNumber.put(listing.number(), listing.slot());
       stir(listing, true);
     }
-    setTimer(listing);
+  }
+
+  private void fileByParty(Listing listing, int slot) {
+    if (listing.party() != 0 && listing.state() != State.CLOSED) {
+      if (listing.holder() >= byParty.length) {
+        byParty = Arrays.copyOf(byParty, 2 * listing.holder() + 1);
+      }
+      byParty[listing.holder()] = slot + 1;
+    }
+  }
+
+  private void fileByTerms(Listing listing, TermsIndex index) {
+    index.add(listing);
+    likenesses.add(listing);
+  }
+
+  private void fileNow(int slot) {
+    Listing listing = at(slot);
+    var _ = unfiled.remove(listing);
+    fileByTerms(listing, requireNonNull(indexOf(listing)));
   }
 
   private @Nullable TermsIndex indexOf(Listing listing) {
@@ -161,28 +197,29 @@ final class Listings {
   private void unfile(Listing listing) {
     if (listing.party() == 0) {
       theirs.add(listing.pair(), -1);
-    } else {
-      byParty.remove(digestOfParty(listing.party()), listing.slot());
     }
-    epochSweep.remove(listing.slot());
-    sweep.remove(listing.slot());
+    sweeps.remove(listing.slot());
     unfileByState(listing);
   }
 
   private void unfileByState(Listing listing) {
+    fileByParty(listing, Rows.NONE);
     TermsIndex index = indexOf(listing);
     if (index != null) {
-      index.remove(listing);
-      likenesses.count(listing, -1);
+      unmatchedCount -= listing.party() == 0 ? 0 : 1;
+      if (!unfiled.remove(listing)) {
+        index.remove(listing);
+        likenesses.remove(listing);
+      }
     }
     if (listing.state().hasHash()) {
       byHash.remove(digestOf(listing), listing.slot());
+      timers.clear(listing.slot());
     }
     if (listing.state() == State.ALLEGED) {
       allegedByNumber.remove(listing.number());
       stir(listing, false);
     }
-    timers.clear(listing.slot());
   }
 
   /** No note names an open taker, except by the first word of its hash. */
@@ -199,6 +236,10 @@ final class Listings {
 
   static boolean isOpenTaker(Listing listing) {
     return listing.state() == State.OPEN && !listing.isIssuer();
+  }
+
+  Sweeps sweeps() {
+    return sweeps;
   }
 
   Sweep epochSweep() {
@@ -219,14 +260,9 @@ final class Listings {
     return context.salt().of(firstWord, pair);
   }
 
-  private long digestOfParty(long party) {
-    return context.salt().of(party, 0);
-  }
-
   /** The one that a note with this hash is about. */
   @Nullable Listing find(int pair, HashLock hash) {
     return youngest(
-        byHash,
         context.salt().of(hash, pair),
         one ->
             one.pair() == pair
@@ -238,37 +274,51 @@ final class Listings {
 
   @Nullable Listing findOpenTaker(int pair, long firstWord) {
     return youngest(
-        byHash,
         digestOfTaker(pair, firstWord),
         one -> one.pair() == pair && one.hash().word0() == firstWord && isOpenTaker(one));
   }
 
   /** Whether it is open, or waits for its turn to be. */
-  boolean seeksAMatch(long party) {
-    Listing own = party == 0 ? null : findOfParty(party);
+  boolean seeksAMatch(long number) {
+    int party = number == 0 ? Rows.NONE : slotOfParty.applyAsInt(number);
+    Listing own = party == Rows.NONE ? null : findOfParty(party);
     return own != null && (own.state() == State.OPEN || own.state() == State.WAITING);
   }
 
-  Listing ofParty(long party) {
+  Listing ofParty(int party) {
     return requireNonNull(findOfParty(party), "not listed");
   }
 
-  @Nullable Listing findOfParty(long party) {
-    return youngest(
-        byParty, digestOfParty(party), one -> one.party() == party && one.state() != State.CLOSED);
+  @Nullable Listing findOfParty(int party) {
+    int slot = slotOfListing(party);
+    return slot == Rows.NONE ? null : at(slot);
+  }
+
+  private int slotOfListing(int party) {
+    return party < byParty.length ? byParty[party] - 1 : Rows.NONE;
+  }
+
+  long touch(int party) {
+    int slot = slotOfListing(party);
+    return slot == Rows.NONE ? 0 : rows.touch(slot);
+  }
+
+  long touchFree(int count) {
+    return rows.touchFree(count);
   }
 
   /** An index's order differs between replicas, and a counterparty may reuse a hash. */
-  private @Nullable Listing youngest(Index index, long digest, Predicate<Listing> wanted) {
+  private @Nullable Listing youngest(long digest, Predicate<Listing> wanted) {
     Listing found = null;
-    for (int place = index.first(digest); place != Index.END; place = index.next(digest, place)) {
-      Listing one = at(index.slot(place));
+    for (int place = byHash.first(digest); place != Index.END; place = byHash.next(digest, place)) {
+      Listing one = at(byHash.slot(place));
       found = wanted.test(one) && (found == null || one.number() > found.number()) ? one : found;
     }
     return found;
   }
 
-  Likenesses likenesses() {
+  Likenesses likenesses(int pair) {
+    unfiled.drain(pair, this::fileNow);
     return likenesses;
   }
 
@@ -280,12 +330,28 @@ final class Listings {
     return returnedTickets;
   }
 
-  TermsIndex guessing() {
+  /** With all that may match these terms, or has their common id. */
+  TermsIndex guessing(int pair, MatchTerms terms) {
+    if (terms.commonId() == CommonId.NONE) {
+      unfiled.drain(pair, this::fileNow);
+    } else {
+      int slot = unfiled.namesake(pair, terms.commonId());
+      if (slot != Rows.NONE) {
+        fileNow(slot);
+      }
+    }
     return guessing;
   }
 
-  /** Between them they have every instruction here that has no partner. */
-  List<TermsIndex> unmatched() {
+  /** Between them they have every instruction with this pair that has no partner. */
+  List<TermsIndex> unmatched(int pair) {
+    unfiled.drain(pair, this::fileNow);
+    return unmatched;
+  }
+
+  /** The same, but only with all that may match these terms, or has their common id. */
+  List<TermsIndex> unmatched(int pair, MatchTerms terms) {
+    var _ = guessing(pair, terms);
     return unmatched;
   }
 
@@ -325,7 +391,7 @@ final class Listings {
   }
 
   long heapBytes() {
-    return (long) LISTING_BYTES * rows.size() + likenesses.heapBytes();
+    return (long) LISTING_BYTES * rows.size() + (long) Likenesses.MOST_BYTES * unmatchedCount;
   }
 
   /** The allegements as they are now, for any one thread to index later. */
@@ -358,6 +424,7 @@ final class Listings {
     for (int left = in.readCount(); left > 0; left--) {
       Listing listing = at(rows.add());
       listing.read(in);
+      listing.setHolder(slotOfParty.applyAsInt(listing.party()));
       file(listing);
       restored.accept(listing);
     }

@@ -26,6 +26,7 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
+import org.tidewater.ledger.context.Sweeps;
 import org.tidewater.ledger.feed.Feeds;
 import org.tidewater.ledger.funding.InstructionClaimants;
 import org.tidewater.ledger.funding.Readiness;
@@ -36,7 +37,6 @@ import org.tidewater.ledger.instruction.Footprint;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.InstructionTable;
 import org.tidewater.ledger.instruction.InstructionTimers;
-import org.tidewater.ledger.instruction.Sweeps;
 import org.tidewater.ledger.instrument.Rescaling;
 import org.tidewater.ledger.intake.AccessChanges;
 import org.tidewater.ledger.intake.Amendments;
@@ -87,6 +87,7 @@ public final class Parties {
   private final Context context;
   private final Book book;
   private final Archive archive;
+  private final Journal journal;
   private final Credentials credentials;
   private final Parents parents;
   private final InstructionTable table;
@@ -130,6 +131,7 @@ public final class Parties {
     this.context = context;
     this.book = book;
     this.archive = archive;
+    this.journal = journal;
     credentials = new Credentials(context, this::hasInstructed);
     Oversight oversight =
         new Oversight(context, journal, credentials, this::isSoAlready, this::reception);
@@ -141,7 +143,7 @@ public final class Parties {
     parents = new Parents(relays);
     table = new InstructionTable(context.salt());
     timers = new InstructionTimers(context, table);
-    sweeps = new Sweeps(table);
+    sweeps = new Sweeps(InstructionTable.numbersIn(table.rows()));
     footprint = new Footprint(context.memory());
     dues = new Dues(table, book, footprint);
 
@@ -154,8 +156,7 @@ public final class Parties {
         new Pacer(
             context, table, lag, (order, nowMillis) -> naming().noteWaitMillis(order, nowMillis));
     gate = new StartGate(context, table, relays, lag, pacer, driver);
-    Days days =
-        new Days(context, book, journal, timers, number -> naming().matching().isBound(number));
+    Days days = new Days(context, book, journal, timers, slot -> naming().matching().isBound(slot));
     wakeups = new Wakeups(context, table, timers, days, sweeps);
     heardDates = new HeardDates(context, table);
     Sweep byScale = sweeps.newSweep();
@@ -364,11 +365,8 @@ public final class Parties {
     }
 
     @Override
-    public void touch(long party) {
-      InstructionRow row = table.find(party);
-      if (row != null) {
-        Parties.this.touch(row);
-      }
+    public void touch(int party) {
+      Parties.this.touch(table.at(party));
     }
 
     @Override
@@ -418,7 +416,8 @@ public final class Parties {
   }
 
   public PartyLookahead lookahead(HoldingLookahead holdings, int most) {
-    return new PartyLookahead(table, timers, archive, holdings, context, allocator, most);
+    return new PartyLookahead(
+        table, timers, naming.matching(), archive, journal, holdings, context, allocator, most);
   }
 
   /** Brings the book's expected and promised figures up to date, for a read. */
@@ -472,8 +471,10 @@ public final class Parties {
   }
 
   public void runTimers() {
-    wakeups.runTimers();
-    rescaling.runTimers();
+    if (sweeps.isAnyUnderWay()) {
+      wakeups.runTimers();
+      rescaling.runTimers();
+    }
     revocations.runTimers();
     gate.runCrowds();
     timers.fire(advance);
@@ -502,7 +503,7 @@ public final class Parties {
     sections.add(arrivals.section());
     sections.addAll(allocator.sections());
     sections.addAll(gate.sections());
-    sections.add(sweeps.section());
+    sections.add(sweeps.section("party-sweeps"));
     sections.add(revocations.section());
     sections.add(Section.flat("probes", readiness::write, readiness::restore));
     sections.add(Section.flat("retries", timers::write, timers::restore));
