@@ -39,7 +39,7 @@ On real processes, with the cash root's keeper at 160 ms a sync, all 800 trades 
 ## What we got wrong
 
 - In that run the ledger stayed covered. One sync released five answers, and each took its allowance off the arrears. Now only the one that ends a wait does.
-- On a starved machine, twice as many ledgers gave their keeper up for slowness as for silence. So an answer is also allowed the time that its entry took to commit.
+- On a starved machine, twice as many ledgers gave their keeper up for slowness as for silence. So an answer is also allowed the time that its entry took to commit. Where a third of the machine was stolen, ledgers were still uncovered about 700 times in a run, on a build from before that. So silence now counts only from the commit, and a host that is full or keeps stalling waits up to 500 ms longer.
 - When every disk turned slow, followers seemed quick with each other, since an echo waits for no sync. `FailoversInTurnTest` caught the handovers. A follower now adds its usual sync, and says nothing if its disk is slow.
 
 ## The keeper's own sync
@@ -66,7 +66,7 @@ Each entry is still written twice, to that log and to its ledger's own file. Tha
 ## What is left
 
 - Slowness under the thresholds is borne: about 60 ms at a keeper, 100 ms of a leader's round trip or sync, and 150 ms to a neighbour. It adds to each commit, and no queue grows.
-- A leader does not hand over during a flood, or on a machine that is 85% busy. It could not tell its own slowness from the load's, and admission then refuses the excess. One that was invited to lead stays for 30 s.
+- A leader does not hand over during a flood, nor to a follower whose machine is 60% busy or loses a tenth of its time to other tenants. It could not tell its own slowness from the load's, and admission then refuses the excess. One that was invited to lead stays for 30 s.
 
 ## Tests
 

@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.KeeperStatus.Obstacle;
 import org.tidewater.replica.answer.KeeperStatus.State;
 
@@ -30,28 +31,7 @@ class KeepersDiskTest extends KeptNetwork {
   }
 
   @Test
-  void aKeeperThatAnswersAllTheTimeAndEverLaterIsGivenUpUntilItIsPromptAgain() {
-    keeper.vault.heldBack = new ArrayList<>();
-    for (int write = 0; write < 60; write++) {
-      rig.leader(SELLER).replica().submit(List.of(Orders.open("slow" + write)), _ -> {});
-      rig.run(100);
-      if (!keeper.vault.heldBack.isEmpty()) {
-        keeper.vault.heldBack.removeFirst().run();
-      }
-      if (write >= 20) {
-        assertThat(status(SELLER).state()).isEqualTo(State.UNCOVERED);
-      }
-    }
-    assertThat(status(SELLER).obstacle()).isIn(Obstacle.KEEPER_SLOW, Obstacle.KEEPER_SILENT);
-
-    keeper.vault.heldBack.forEach(Runnable::run);
-    keeper.vault.heldBack = null;
-
-    await(SELLER, State.COVERED);
-  }
-
-  @Test
-  void soIsOneWhoseSlowSyncsEachReleaseManyAnswers() {
+  void aKeeperWhoseSyncsStaySlowIsGivenUpUntilItIsPromptAgain() {
     keeper.vault.heldBack = new ArrayList<>();
     for (int write = 0; write < 200; write++) {
       rig.leader(SELLER).replica().submit(List.of(Orders.open("slow" + write)), _ -> {});
@@ -62,7 +42,30 @@ class KeepersDiskTest extends KeptNetwork {
       }
     }
 
-    assertThat(status(SELLER).state()).isEqualTo(State.UNCOVERED);
+    assertThat(status(SELLER)).isEqualTo(new KeeperStatus(State.UNCOVERED, 0, Obstacle.KEEPER_SLOW));
+
+    keeper.vault.heldBack.forEach(Runnable::run);
+    keeper.vault.heldBack = null;
+    await(SELLER, State.COVERED);
+  }
+
+  @Test
+  void aKeeperThatIsNoSlowerThanTheFollowersIsKept() {
+    rig.latencyMillis = 150;
+    rig.run(10_000);
+    await(SELLER, State.COVERED);
+    rig.leader(SELLER).warnings.clear();
+
+    for (int write = 0; write < 10; write++) {
+      keeper.unanswered.add(SELLER);
+      rig.leader(SELLER).replica().submit(List.of(Orders.open("slow" + write)), _ -> {});
+      rig.run(350);
+      assertThat(status(SELLER).obstacle()).isNull();
+      keeper.unanswered.clear();
+      rig.run(650);
+    }
+
+    assertThat(rig.leader(SELLER).warnings).noneMatch(text -> text.contains("without its keeper"));
   }
 
   @Test

@@ -317,6 +317,11 @@ public final class RaftGroup {
     return Objects.requireNonNull(leading).lastTripMillis(now());
   }
 
+  /** How much later than usual any answer may be, since this host is full or keeps stalling. */
+  public int leewayMillis(long nowMillis) {
+    return context.stalls().slackMillis() + context.stalls().learntMillis(nowMillis);
+  }
+
   /** Whether a leader has work ahead, so that its followers should soon notice its silence. */
   public void setWatchful(boolean watchful) {
     Objects.requireNonNull(leading).setWatchful(watchful, now());

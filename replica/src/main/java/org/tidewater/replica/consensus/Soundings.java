@@ -2,7 +2,6 @@ package org.tidewater.replica.consensus;
 
 import java.util.Arrays;
 import org.tidewater.replica.log.Vote;
-import org.tidewater.replica.store.DiskHealth;
 import org.tidewater.replica.wire.PeerMessage.Sounding;
 
 /**
@@ -24,8 +23,8 @@ final class Soundings {
   /** The followers must be this many times quicker with each other. */
   private static final int QUICKER = 4;
 
-  /** On a machine as busy as this, or under a flood, any leader would be as slow. */
-  private static final int CROWDED_PERCENT = 85;
+  private static final int ROOMY_PERCENT = 60;
+  private static final int SOUND_PERCENT = 10;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -77,8 +76,15 @@ final class Soundings {
     return context.others().allMatch(peer -> lateSinceMillis[peer] != NEVER)
         && context.others().anyMatch(this::isLate)
         && context.store().health().isQuick()
+        && !context.stalls().isFlooded(nowMillis);
+  }
+
+  /** On a machine that is short of time, a follower seems quick only because it has less to do. */
+  private boolean isAtEase(long nowMillis) {
+    return context.store().health().isQuick()
         && !context.stalls().isFlooded(nowMillis)
-        && context.clock().busyPercent() < CROWDED_PERCENT;
+        && context.clock().busyPercent() < ROOMY_PERCENT
+        && context.clock().stolenPercent() < SOUND_PERCENT;
   }
 
   void receive(int from, Sounding sounding, int leader, long nowMillis) {
@@ -94,9 +100,8 @@ final class Soundings {
           context.peers().send(from, new Sounding(term, Sounding.Step.ECHO, sounding.millis()));
       case ECHO -> {
         // The leader's trips wait for this disk, and an echo may not have.
-        DiskHealth disk = context.store().health();
-        if (leader != Vote.NOBODY && leader != context.self() && disk.isQuick()) {
-          long tripMillis = nowMillis - sounding.millis() + disk.usualSyncMillis();
+        if (leader != Vote.NOBODY && leader != context.self() && isAtEase(nowMillis)) {
+          long tripMillis = nowMillis - sounding.millis() + context.store().health().usualSyncMillis();
           context.peers().send(leader, new Sounding(term, Sounding.Step.REPORT, tripMillis));
         }
       }

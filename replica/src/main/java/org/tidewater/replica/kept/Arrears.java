@@ -46,11 +46,11 @@ final class Arrears {
   }
 
   /** Returns for how long the ledger has been waiting, or had been. */
-  long answered(long heldIndex, long answeredRound, long nowMillis) {
+  long answered(long heldIndex, long answeredRound, int leewayMillis, long nowMillis) {
     long waitedMillis = Math.max(0, nowMillis - sinceMillis);
     // One sync may release many answers, and only one of them ends the wait.
     if (sinceMillis != NEVER && heldIndex >= index && answeredRound >= round) {
-      millis = Math.max(0, millis - ALLOWANCE_MILLIS - distanceMillis - commitMillis);
+      millis = Math.max(0, millis - ALLOWANCE_MILLIS - distanceMillis - commitMillis - leewayMillis);
       commitMillis = 0;
       sinceMillis = NEVER;
       lookedMillis = NEVER;
@@ -78,7 +78,7 @@ final class Arrears {
     return millis <= LEVEL_MILLIS;
   }
 
-  boolean isTooLong() {
-    return millis > MOST_MILLIS;
+  boolean isTooLong(int leewayMillis) {
+    return millis > MOST_MILLIS + leewayMillis;
   }
 }

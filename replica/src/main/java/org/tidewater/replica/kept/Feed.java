@@ -28,6 +28,7 @@ public final class Feed {
   /** Nobody waits for a run that covers nothing yet, and each new one costs the keeper syncs. */
   private static final int OPENING_PATIENCE_MILLIS = 10_000;
 
+  private static final int MOST_LEEWAY_MILLIS = 500;
   private static final int RETRY_MILLIS = 60;
   private static final int SLOWEST_RETRY_MILLIS = 500;
   private static final int COMMIT_NEWS_MILLIS = 100;
@@ -97,6 +98,9 @@ public final class Feed {
 
   private long neededMillis = NEVER;
   private long dueMillis = NEVER;
+
+  /** Where this host is slow too, giving the keeper up would only add to the work. */
+  private int leewayMillis;
 
   private @Nullable BaseContents base;
   private @Nullable BaseUpload upload;
@@ -241,7 +245,7 @@ public final class Feed {
         }
         answeredRound = Math.max(answeredRound, kept.round());
         held = Math.max(held, kept.held());
-        tripMillis = Math.max(tripMillis, arrears.answered(held, answeredRound, nowMillis));
+        tripMillis = Math.max(tripMillis, arrears.answered(held, answeredRound, leewayMillis, nowMillis));
         committed = Math.max(committed, kept.committed());
         named |= kept.named();
         sinceBaseBytes = kept.sinceBaseBytes();
@@ -291,11 +295,12 @@ public final class Feed {
   }
 
   private void judge(long nowMillis) {
+    leewayMillis = Math.min(raft.leewayMillis(nowMillis), MOST_LEEWAY_MILLIS);
     arrears.look(books.applied().index(), isReliedOn(), nowMillis);
     if (nowMillis >= silentMillis()) {
       obstacle = Obstacle.KEEPER_SILENT;
     } else {
-      boolean slow = isReliedOn() ? arrears.isTooLong() : !arrears.isLevel();
+      boolean slow = isReliedOn() ? arrears.isTooLong(leewayMillis) : !arrears.isLevel();
       obstacle = slow ? Obstacle.KEEPER_SLOW : null;
     }
     if (obstacle != null && (isReliedOn() || owedMillis <= nowMillis - OPENING_PATIENCE_MILLIS)) {
@@ -312,10 +317,10 @@ public final class Feed {
     if (owedMillis == NEVER) {
       return NEVER;
     } else if (stage != Stage.FEEDING) {
-      return owedMillis + FIRST_PATIENCE_MILLIS;
+      return owedMillis + FIRST_PATIENCE_MILLIS + leewayMillis;
     }
-    long idle = owedMillis + LONG_PATIENCE_MILLIS;
-    return neededMillis == NEVER ? idle : Math.min(idle, neededMillis + PATIENCE_MILLIS);
+    long idle = owedMillis + LONG_PATIENCE_MILLIS + leewayMillis;
+    return neededMillis == NEVER ? idle : Math.min(idle, neededMillis + PATIENCE_MILLIS + leewayMillis);
   }
 
   private long nextSendMillis() {
@@ -362,8 +367,10 @@ public final class Feed {
       owedMillis = Math.min(owedMillis, nowMillis);
     }
     if (held < sent || answeredRound < wantedRound) {
-      neededMillis = Math.min(neededMillis, nowMillis);
       arrears.await(last, wantedRound, nowMillis);
+    }
+    if (held < books.applied().index() || answeredRound < wantedRound) {
+      neededMillis = Math.min(neededMillis, nowMillis);
     }
   }
 
