@@ -49,7 +49,7 @@ final class Traffic {
     long nowMillis = post.context.nowMillis();
     long halvings = (nowMillis - halvedMillis) / HALF_LIFE_MILLIS;
     if (halvings > 0) {
-      heard >>= Math.min(halvings, Integer.SIZE - 1);
+      heard >>= (int) Math.min(halvings, Integer.SIZE - 1);
       halvedMillis = nowMillis;
     }
     heard = Math.min(Letter.MOST_BACKLOG, heard + 1);
