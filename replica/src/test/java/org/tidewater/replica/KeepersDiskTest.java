@@ -42,7 +42,8 @@ class KeepersDiskTest extends KeptNetwork {
       }
     }
 
-    assertThat(status(SELLER)).isEqualTo(new KeeperStatus(State.UNCOVERED, 0, Obstacle.KEEPER_SLOW));
+    assertThat(status(SELLER))
+        .isEqualTo(new KeeperStatus(State.UNCOVERED, 0, Obstacle.KEEPER_SLOW));
 
     keeper.vault.heldBack.forEach(Runnable::run);
     keeper.vault.heldBack = null;

@@ -101,7 +101,8 @@ final class Soundings {
       case ECHO -> {
         // The leader's trips wait for this disk, and an echo may not have.
         if (leader != Vote.NOBODY && leader != context.self() && isAtEase(nowMillis)) {
-          long tripMillis = nowMillis - sounding.millis() + context.store().health().usualSyncMillis();
+          long tripMillis =
+              nowMillis - sounding.millis() + context.store().health().usualSyncMillis();
           context.peers().send(leader, new Sounding(term, Sounding.Step.REPORT, tripMillis));
         }
       }

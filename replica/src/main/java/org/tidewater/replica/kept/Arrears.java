@@ -50,7 +50,8 @@ final class Arrears {
     long waitedMillis = Math.max(0, nowMillis - sinceMillis);
     // One sync may release many answers, and only one of them ends the wait.
     if (sinceMillis != NEVER && heldIndex >= index && answeredRound >= round) {
-      millis = Math.max(0, millis - ALLOWANCE_MILLIS - distanceMillis - commitMillis - leewayMillis);
+      millis =
+          Math.max(0, millis - ALLOWANCE_MILLIS - distanceMillis - commitMillis - leewayMillis);
       commitMillis = 0;
       sinceMillis = NEVER;
       lookedMillis = NEVER;

@@ -245,7 +245,8 @@ public final class Feed {
         }
         answeredRound = Math.max(answeredRound, kept.round());
         held = Math.max(held, kept.held());
-        tripMillis = Math.max(tripMillis, arrears.answered(held, answeredRound, leewayMillis, nowMillis));
+        tripMillis =
+            Math.max(tripMillis, arrears.answered(held, answeredRound, leewayMillis, nowMillis));
         committed = Math.max(committed, kept.committed());
         named |= kept.named();
         sinceBaseBytes = kept.sinceBaseBytes();
@@ -320,7 +321,9 @@ public final class Feed {
       return owedMillis + FIRST_PATIENCE_MILLIS + leewayMillis;
     }
     long idle = owedMillis + LONG_PATIENCE_MILLIS + leewayMillis;
-    return neededMillis == NEVER ? idle : Math.min(idle, neededMillis + PATIENCE_MILLIS + leewayMillis);
+    return neededMillis == NEVER
+        ? idle
+        : Math.min(idle, neededMillis + PATIENCE_MILLIS + leewayMillis);
   }
 
   private long nextSendMillis() {
