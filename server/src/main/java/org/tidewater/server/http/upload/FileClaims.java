@@ -44,7 +44,8 @@ final class FileClaims {
       try {
         add(id, parts, listed);
       } catch (IllegalArgumentException e) {
-        problems.add(new Problem(parts.getFirst().number(), "pool", String.valueOf(e.getMessage())));
+        problems.add(
+            new Problem(parts.getFirst().number(), "pool", String.valueOf(e.getMessage())));
       }
     });
     problems.throwIfAny();
