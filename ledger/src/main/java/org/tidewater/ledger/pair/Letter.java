@@ -77,7 +77,7 @@ record Letter(
   /** It leaves a narrow note room for one box. */
   static final int PARCEL_BYTES = Envelope.BYTES - SEAL_BYTES - HEAD_BYTES - Long.BYTES;
 
-  private static final Kind[] KINDS = Kind.values();
+  private static final List<Kind> KINDS = List.of(Kind.values());
 
   /** The rest of its byte counts the bodies after the first. */
   private static final int KIND_BITS = 2;
@@ -134,7 +134,7 @@ record Letter(
   }
 
   private void write(ByteWriter out) {
-    out.writeByte(kind.ordinal() | Math.max(0, bodies.size() - 1) << KIND_BITS);
+    out.writeByte(KINDS.indexOf(kind) | Math.max(0, bodies.size() - 1) << KIND_BITS);
     out.writeByte(level | (takesWide ? TAKES_WIDE : 0)).writeInt(from).writeInt(to);
     out.writeInt((received << Short.SIZE) | Short.toUnsignedInt(number));
     out.writeByte(backlog).writeByte(boxes.length);
@@ -148,10 +148,10 @@ record Letter(
 
   private static Letter read(ByteReader in) {
     int first = in.readByte();
-    if (first % (1 << KIND_BITS) >= KINDS.length) {
+    if (first % (1 << KIND_BITS) >= KINDS.size()) {
       throw new MalformedException("no such kind of letter");
     }
-    Kind kind = KINDS[first % (1 << KIND_BITS)];
+    Kind kind = KINDS.get(first % (1 << KIND_BITS));
     int level = in.readByte();
     int from = in.readInt();
     int to = in.readInt();

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.pair;
 
+import java.util.List;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,7 @@ record Parcel(byte[] bytes) {
     static final Postmark NONE = new Postmark(0, 0, false);
   }
 
-  private static final Kind[] KINDS = Kind.values();
+  private static final List<Kind> KINDS = List.of(Kind.values());
   private static final int PAIR_BITS = 46;
   private static final int TAG_AT = 6;
   private static final int LENGTH_AT = TAG_AT + Long.BYTES;
@@ -91,7 +92,7 @@ record Parcel(byte[] bytes) {
   }
 
   private static long headingOf(Kind kind, long pair) {
-    return (long) kind.ordinal() << PAIR_BITS | pair;
+    return (long) KINDS.indexOf(kind) << PAIR_BITS | pair;
   }
 
   private static Parcel of(long heading, long tag, int flag, byte[] rest, int length) {
@@ -109,7 +110,7 @@ record Parcel(byte[] bytes) {
   }
 
   Kind kind() {
-    return KINDS[(int) (heading() >>> PAIR_BITS)];
+    return KINDS.get((int) (heading() >>> PAIR_BITS));
   }
 
   long pair() {
