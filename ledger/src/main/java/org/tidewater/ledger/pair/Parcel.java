@@ -1,8 +1,8 @@
 package org.tidewater.ledger.pair;
 
-import java.util.List;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.value.CardKey;
