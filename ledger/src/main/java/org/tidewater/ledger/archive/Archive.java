@@ -198,27 +198,25 @@ public final class Archive {
   }
 
   public @Nullable Instruction find(ClientId id, Reference reference, Abridgement abridgement) {
-    return find(
-        id, reference, abridgement, Reference::equals, rest -> mayBeginWith(rest, reference));
+    return find(id, reference, abridgement, Reference::equals);
   }
 
   public boolean holdsAnySpelling(ClientId id, Reference reference) {
-    return find(id, reference, Abridgement.BRIEF, Reference::readsAs, _ -> true) != null;
+    return find(id, reference, Abridgement.BRIEF, Reference::readsAs) != null;
   }
 
-  /** {@code likely} only saves decoding the records that are not wanted. */
+  
   private @Nullable Instruction find(
       ClientId id,
       Reference reference,
       Abridgement abridgement,
-      BiPredicate<Reference, Reference> same,
-      Predicate<ByteReader> likely) {
-    Client client = clients.known(id);
-    if (client == null) {
-      return null;
-    }
-    long digest = keys.ofReference(id, reference);
-    StoredOutcome.Filter filter = (its, _, rest) -> its == client.number && likely.test(rest);
+      BiPredicate<Reference, Reference> same) {
+Client client = clients.known(id);
+long digest = keys.ofReference(id, reference);
+if (client == null || !indexes.mayHold(digest)) {
+return null;
+}
+    StoredOutcome.Filter filter = (its, _, rest) -> its == client.number && mayBeginWith(rest, reference);
     Predicate<StoredOutcome> confirmed =
         outcome ->
             outcome.client() == client.number
@@ -235,16 +233,23 @@ public final class Archive {
     return found == null ? null : found.instruction();
   }
 
-  /** Compares only as far as a reference is ASCII, where each character is one byte. */
-  private static boolean mayBeginWith(ByteReader record, Reference reference) {
-    String text = reference.value();
-    int first = record.peekByte(0) > Byte.MAX_VALUE ? 2 : 1;
-    boolean same = record.remaining() >= first + text.length();
-    for (int i = 0; same && i < text.length() && text.charAt(i) <= Byte.MAX_VALUE; i++) {
-      same = record.peekByte(first + i) == text.charAt(i);
-    }
-    return same;
-  }
+  /**
+ * Whether it may begin with any spelling of the reference. It compares only as far as both are
+ * ASCII, where each character is one byte, and has no other spelling.
+ */
+private static boolean mayBeginWith(ByteReader record, Reference reference) {
+String text = reference.value();
+int first = record.peekByte(0) > Byte.MAX_VALUE ? 2 : 1;
+for (int i = 0; i < Math.min(text.length(), record.remaining() - first); i++) {
+int stored = record.peekByte(first + i);
+if (stored != text.charAt(i)) {
+return Math.max(stored, text.charAt(i)) > Byte.MAX_VALUE;
+} else if (stored > Byte.MAX_VALUE) {
+break;
+}
+}
+return true;
+}
 
   /**
    * Rule 10: whether any client has used this hash, as the party with the secret or as the other. A
@@ -267,8 +272,8 @@ public final class Archive {
 
   private boolean hasPlayed(
       IntPredicate byClient, HashLock hash, boolean holdsSecret, Predicate<StoredOutcome> wanted) {
-    return findTrade(
-            keys.ofHash(hash),
+    long digest = keys.ofHash(hash);
+return indexes.mayHold(digest) && findTrade(digest,
             (its, _, _) -> byClient.test(its),
             Abridgement.BRIEF,
             outcome ->

@@ -50,7 +50,17 @@ final class Indexes {
         : limits.memoryBytes() / FILTERS_SHARE;
   }
 
-  long touchToFind(Digests digests) {
+  /** False for nearly every key that is new. */
+boolean mayHold(long digest) {
+for (int i = 0; i < all.size(); i++) {
+if (all.get(i).mayHold(digest)) {
+return true;
+}
+}
+return false;
+}
+
+long touchToFind(Digests digests) {
     long sum = 0;
     for (PageIndex index : all) {
       sum += index.touchToFind(digests);

@@ -85,8 +85,8 @@ final class Register {
   }
 
   private @Nullable StoredRefusal refusal(Subject subject, long count) {
-    return find(
-        keys.of(subject, count),
+long digest = keys.of(subject, count);
+return !index.mayHold(digest) ? null : find(digest,
         record ->
             subject.begins(record) && record.readVarint() == count
                 ? StoredRefusal.read(count, record)

@@ -285,7 +285,7 @@ public sealed interface Order {
     public Settle rescaled(UnaryOperator<Asset> scale) {
       Split other =
           securities == null ? null : securities.rescaled(scale.apply(securities.asset()));
-      return with(copy -> copy.securities = other);
+      return Objects.equals(other, securities) ? this : with(copy -> copy.securities = other);
     }
 
     /** As a ledger whose route has that level takes it. */

@@ -102,7 +102,11 @@ public final class PageIndex {
     return found;
   }
 
-  /** Starts the loads that adding these keys will need. */
+  public boolean mayHold(long digest) {
+return find(digest, _ -> Boolean.TRUE) != null;
+}
+
+/** Starts the loads that adding these keys will need. */
   public long touchToAdd(Digests digests) {
     long sum = 0;
     for (int i = 0; i < digests.size(); i++) {

@@ -138,9 +138,8 @@ public final class Vetting {
         && !inheritsItsDay(request.client(), request.reference(), order)) {
       return refuse(Refusal.NOT_A_BUSINESS_DAY, Field.SETTLEMENT_DATE);
     }
-    return checkTimes(days.timed(order, nowMillis), nowMillis)
-        .or(() ->
-            unless(!defersUntold(order, nowMillis), Refusal.DATE_UNTOLD, Field.SETTLEMENT_DATE));
+    first = checkTimes(days.timed(order, nowMillis), nowMillis);
+return first.isPresent() ? first : unless(!defersUntold(order, nowMillis), Refusal.DATE_UNTOLD, Field.SETTLEMENT_DATE);
   }
 
   /** Whether the version that it amends, or the allegement that it accepts, has its day already. */
@@ -233,14 +232,16 @@ public final class Vetting {
   }
 
   private Optional<Refused> checkTimes(Order.Settle order, long nowMillis) {
-    return checkDeadline(order, nowMillis)
-        .or(() ->
-            unless(
-                calendar().opensMillis(order.date()) < expiryMillis(order),
-                Refusal.DATE_TOO_LATE,
-                Field.SETTLEMENT_DATE))
-        .or(() -> checkRoom(order));
-  }
+long expiryMillis = context.headroom().expiryMillis(order.scope(), order.deadline());
+if (nowMillis >= expiryMillis) {
+return refuse(Refusal.DEADLINE_TOO_NEAR, Field.DEADLINE);
+} else if (!context.ladder().admits(nowMillis, order.deadline())) {
+return refuse(Refusal.DEADLINE_TOO_FAR, Field.DEADLINE);
+} else if (calendar().opensMillis(order.date()) >= expiryMillis) {
+return refuse(Refusal.DATE_TOO_LATE, Field.SETTLEMENT_DATE);
+}
+return checkRoom(order);
+}
 
   private Optional<Refused> checkListed(Asset asset, Field field) {
     InstrumentList list = context.rulebook().instruments();
@@ -256,21 +257,13 @@ public final class Vetting {
         : unless(listed.asset().equals(asset), Refusal.JUST_LISTED, Field.NONE);
   }
 
-  private Optional<Refused> checkDeadline(Order.Settle order, long nowMillis) {
-    boolean near = nowMillis >= expiryMillis(order);
-    return unless(
-        !near && context.ladder().admits(nowMillis, order.deadline()),
-        near ? Refusal.DEADLINE_TOO_NEAR : Refusal.DEADLINE_TOO_FAR,
-        Field.DEADLINE);
-  }
+  
 
   private BusinessCalendar calendar() {
     return context.rulebook().calendar();
   }
 
-  private long expiryMillis(Order.Settle order) {
-    return context.headroom().expiryMillis(order.scope(), order.deadline());
-  }
+  
 
   private Optional<Refused> checkRoom(Order.Settle order) {
     return unless(
@@ -281,19 +274,21 @@ public final class Vetting {
         Field.NONE);
   }
 
-  private Optional<Refused> checkOtherSide(
-      Command.Instruct request, Order.Settle order, @Nullable HashLock drawn) {
-    if (order.byName() != null) {
-      return unless(order.ticket() == null, Refusal.TICKET_BY_NAME, Field.TICKET)
-          .or(() -> unless(!order.scope().isInternal(), Refusal.INTERNAL_BY_NAME, Field.INTERNAL))
-          .or(() -> checkCounterparty(request, order));
-    }
-    return unless(!names.namesRevoked(order), Refusal.COUNTERPARTY_REVOKED, Field.COUNTERPARTY)
-        .or(() ->
-            order.holdsSecret() ? checkSecret(order, drawn) : checkTicket(request.client(), order));
-  }
+  private Optional<Refused> checkOtherSide(Command.Instruct request, Order.Settle order, @Nullable HashLock drawn) {
+if (order.byName() != null) {
+return checkByName(request, order);
+} else if (names.namesRevoked(order)) {
+return refuse(Refusal.COUNTERPARTY_REVOKED, Field.COUNTERPARTY);
+}
+return order.holdsSecret() ? checkSecret(order, drawn) : checkTicket(request.client(), order);
+}
 
-  private Optional<Refused> checkCounterparty(Command.Instruct request, Order.Settle order) {
+  private Optional<Refused> checkByName(Command.Instruct request, Order.Settle order) {
+if (order.ticket() != null) {
+return refuse(Refusal.TICKET_BY_NAME, Field.TICKET);
+} else if (order.scope().isInternal()) {
+return refuse(Refusal.INTERNAL_BY_NAME, Field.INTERNAL);
+}
     Counterparty other = naming.counterpartyOf(order);
     if (other == null) {
       String name = requireNonNull(order.names().counterparty()).value();

@@ -106,22 +106,20 @@ public final class Matching {
     return !choices.isInVain(pair, terms, true);
   }
 
-  public boolean isGuessingInVain(int party) {
-    Listing own = listings.ofParty(party);
-    return choices.isInVain(own.pair(), own.terms(), false);
-  }
+  public boolean isGuessingInVain(int party, int pair) {
+return listings.alleged().hasAny(pair) && choices.isInVain(pair, listings.ofParty(party).terms(), false);
+}
 
   /**
    * Two guesses whose terms differ would otherwise end only by the clock, which is too late for one
-   * with little time. No state follows from a hint, so it may be lost.
+   * with little time. No state follows from a hint, so it may be lost. Only a taker sends one.
    */
   public void hintIfPressed(int party) {
     Listing own = listings.ofParty(party);
     Counterparty to = counterparties.get(own.pair());
     long notesMillis =
         counterparties.backlogMillis() + MARGINS_TO_A_SECOND_LOOK * context.ladder().hopMillis();
-    if (!own.isIssuer()
-        && choices.patienceMillis(own.deadline(), own.listedMillis()) <= notesMillis
+    if (choices.patienceMillis(own.deadline(), own.listedMillis()) <= notesMillis
         && to.queued() < Counterparty.BODIES_A_ROUND_TRIP) {
       var _ = to.send(new Note.Hint(Note.NO_HASH, own.terms()).toBytes());
     }

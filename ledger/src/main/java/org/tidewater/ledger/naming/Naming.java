@@ -257,9 +257,9 @@ public final class Naming implements Principals {
    */
   public void reviewGuess(InstructionRow row) {
     if (context.nowMillis() >= row.guessEndMillis()) {
-      boolean isOver = row.guessEndMillis() == 0 || matching.isGuessingInVain(row.slot());
+      boolean isOver = row.guessEndMillis() == 0 || matching.isGuessingInVain(row.slot(), row.pair());
       row.guessUntil(isOver ? 0 : guesses.reviewMillis(row));
-      if (context.nowMillis() < row.guessEndMillis() && !pacer.isOverloaded()) {
+      if (context.nowMillis() < row.guessEndMillis() && !row.holdsSecret() && !pacer.isOverloaded()) {
         matching.hintIfPressed(row.slot());
       }
     }

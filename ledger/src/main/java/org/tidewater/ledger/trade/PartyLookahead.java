@@ -116,7 +116,7 @@ public final class PartyLookahead implements RecordLookahead.Owners {
   public long loadRows() {
     long sum = 0;
     for (int i = 0; i < size; i++) {
-      sum += table.rows().touch(slots[i]) + timers.touch(slots[i]);
+      sum += table.rows().touch(slots[i]) + (posts[i] ? 0 : timers.touch(slots[i]));
     }
     for (int i = 0; i < size; i++) {
       sum += posts[i] ? table.rows().attached(slots[i]).touch() : 0;

@@ -68,7 +68,9 @@ public record PartyName(String value) {
     int kept = 0;
     for (char c : chars) {
       if (isSignificant(c)) {
-        chars[kept++] = c < 0xc0 || keepsStrokes ? c : unstruck(c);
+        // Most names then need no second copy.
+char upper = c >= 'a' && c <= 'z' ? (char) (c - 'a' + 'A') : c;
+chars[kept++] = c < 0xc0 || keepsStrokes ? upper : unstruck(c);
       }
     }
     String letters = new String(chars, 0, kept).toUpperCase(Locale.ROOT);
