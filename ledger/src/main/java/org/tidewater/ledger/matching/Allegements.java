@@ -75,7 +75,7 @@ public final class Allegements {
 
   private boolean resemblesOwn(Listing theirs, int reach) {
     return listings.likenesses(theirs.pair()).hasAnyLike(theirs)
-        || listings.unmatched(theirs.pair()).stream()
+        || listings.unmatched().stream()
             .anyMatch(own -> nearMisses.resemblesAny(theirs, own, reach));
   }
 
@@ -114,7 +114,7 @@ public final class Allegements {
    * miss.
    */
   public IntStream partiesLike(Stir theirs) {
-    return listings.unmatched(theirs.pair()).stream()
+    return listings.unmatched().stream()
         .flatMap(own -> nearMisses.candidates(theirs.pair(), theirs.terms(), own))
         .sorted(Comparator.comparingLong(Listing::party))
         .mapToInt(Listing::holder)

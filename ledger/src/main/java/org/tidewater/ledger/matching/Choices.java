@@ -66,7 +66,7 @@ record Choices(Context context, Listings listings, Fit fit, Crossings crossings)
 
   /** Whether an unmatched instruction here has a better right to an allegement than a stranger. */
   boolean hasKinHere(Listing theirs) {
-    return listings.unmatched(theirs.pair(), theirs.terms()).stream()
+    return listings.unmatched().stream()
         .anyMatch(own -> hasKin(own, theirs));
   }
 
@@ -124,7 +124,7 @@ record Choices(Context context, Listings listings, Fit fit, Crossings crossings)
   List<Listing> guessesEndedBy(Listing theirs) {
     int pair = theirs.pair();
     MatchTerms terms = theirs.terms();
-    TermsIndex guessing = listings.guessing(pair, terms);
+    TermsIndex guessing = listings.guessing();
     if (!guessing.hasAny(pair) || listings.open().bestOfItsKind(pair, terms, fits(terms)) != null) {
       return List.of();
     }
@@ -137,7 +137,7 @@ record Choices(Context context, Listings listings, Fit fit, Crossings crossings)
 
   /** The namesakes of a counterparty's guess, unless one of them has the same terms. */
   List<Listing> guessesThatMiss(int pair, MatchTerms theirs) {
-    List<Listing> namesakes = listings.guessing(pair, theirs).namesakes(pair, theirs);
+    List<Listing> namesakes = listings.guessing().namesakes(pair, theirs);
     return namesakes.stream().anyMatch(one -> Arrays.equals(shared(one.terms()), shared(theirs)))
         ? List.of()
         : namesakes;

@@ -112,7 +112,7 @@ final class Crossings {
     note(ticket);
     return Stream.concat(
             listings.alleged().namesakes(own.pair, own.terms).stream(),
-            listings.unmatched(own.pair, ticket.terms).stream()
+            listings.unmatched().stream()
                 .flatMap(index -> index.namesakes(own.pair, ticket.terms).stream()))
         .filter(this::isOrphan)
         .toList();

@@ -118,7 +118,7 @@ final class Incoming implements Counterparties.Listener {
   private boolean isOfUse(int pair, Note.Offer offer) {
     MatchTerms terms = matching.asListed(offer.terms());
     return offer.answers() != 0
-        || listings.unmatched(pair, terms).stream()
+        || listings.unmatched().stream()
             .anyMatch(own -> matching.choices.concerns(own, pair, terms));
   }
 

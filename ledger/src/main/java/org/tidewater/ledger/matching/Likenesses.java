@@ -45,7 +45,7 @@ final class Likenesses {
 
   /** An acceptance is the other side of its own allegement, and of no other. */
   private static boolean isCounted(Listing listing) {
-    return listing.party() != 0 && !listing.isAcceptance();
+    return !listing.isAcceptance();
   }
 
   private void countNow(int slot) {

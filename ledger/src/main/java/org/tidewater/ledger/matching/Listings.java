@@ -13,8 +13,6 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.command.CommonId;
-import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
 import org.tidewater.ledger.context.Sweeps;
@@ -39,7 +37,7 @@ final class Listings {
   private final Index byHash = new Index();
   private final LongToIntFunction slotOfParty;
   private final TermsIndex guessing;
-  private final Unfiled unfiled;
+  
   private final TermsIndex waiting;
   private final TermsIndex open;
   private final TermsIndex returnedTickets;
@@ -69,12 +67,12 @@ final class Listings {
     this.slotOfParty = slotOfParty;
     this.context = context;
     this.fit = fit;
-    guessing = new TermsIndex(rows, fit);
-    unfiled = new Unfiled(context.salt());
-    waiting = new TermsIndex(rows, fit);
-    open = new TermsIndex(rows, fit);
-    returnedTickets = new TermsIndex(rows, fit);
-    alleged = new TermsIndex(rows, fit);
+    guessing = new TermsIndex(rows, fit, context.salt(), likenesses);
+    
+    waiting = new TermsIndex(rows, fit, context.salt(), likenesses);
+    open = new TermsIndex(rows, fit, context.salt(), likenesses);
+    returnedTickets = new TermsIndex(rows, fit, context.salt(), likenesses);
+    alleged = new TermsIndex(rows, fit, context.salt(), null);
     unmatched = List.of(open, returnedTickets, waiting, guessing);
   }
 
@@ -134,9 +132,7 @@ final class Listings {
     TermsIndex index = indexOf(listing);
     if (index != null) {
       unmatchedCount += listing.party() == 0 ? 0 : 1;
-      if (!unfiled.add(listing)) {
-        fileByTerms(listing, index);
-      }
+      index.add(listing);
     }
     if (listing.state().hasHash()) {
       byHash.add(digestOf(listing), listing.slot());
@@ -157,16 +153,9 @@ final class Listings {
     }
   }
 
-  private void fileByTerms(Listing listing, TermsIndex index) {
-    index.add(listing);
-    likenesses.add(listing);
-  }
+  
 
-  private void fileNow(int slot) {
-    Listing listing = at(slot);
-    var _ = unfiled.remove(listing);
-    fileByTerms(listing, requireNonNull(indexOf(listing)));
-  }
+  
 
   private @Nullable TermsIndex indexOf(Listing listing) {
     return switch (listing.state()) {
@@ -207,10 +196,7 @@ final class Listings {
     TermsIndex index = indexOf(listing);
     if (index != null) {
       unmatchedCount -= listing.party() == 0 ? 0 : 1;
-      if (!unfiled.remove(listing)) {
-        index.remove(listing);
-        likenesses.remove(listing);
-      }
+      index.remove(listing);
     }
     if (listing.state().hasHash()) {
       byHash.remove(digestOf(listing), listing.slot());
@@ -318,7 +304,7 @@ final class Listings {
   }
 
   Likenesses likenesses(int pair) {
-    unfiled.drain(pair, this::fileNow);
+unmatched.forEach(index -> index.fileAll(pair));
     return likenesses;
   }
 
@@ -330,30 +316,14 @@ final class Listings {
     return returnedTickets;
   }
 
-  /** With all that may match these terms, or has their common id. */
-  TermsIndex guessing(int pair, MatchTerms terms) {
-    if (terms.commonId() == CommonId.NONE) {
-      unfiled.drain(pair, this::fileNow);
-    } else {
-      int slot = unfiled.namesake(pair, terms.commonId());
-      if (slot != Rows.NONE) {
-        fileNow(slot);
-      }
-    }
-    return guessing;
-  }
+TermsIndex guessing() {
+return guessing;
+}
 
-  /** Between them they have every instruction with this pair that has no partner. */
-  List<TermsIndex> unmatched(int pair) {
-    unfiled.drain(pair, this::fileNow);
-    return unmatched;
-  }
-
-  /** The same, but only with all that may match these terms, or has their common id. */
-  List<TermsIndex> unmatched(int pair, MatchTerms terms) {
-    var _ = guessing(pair, terms);
-    return unmatched;
-  }
+/** Between them they have every instruction here that has no partner. */
+List<TermsIndex> unmatched() {
+return unmatched;
+}
 
   TermsIndex alleged() {
     return alleged;
@@ -398,7 +368,7 @@ final class Listings {
   Supplier<TermsIndex> freezeAlleged() {
     Rows<Void> frozen = rows.freeze();
     return () -> {
-      TermsIndex index = new TermsIndex(frozen, fit);
+      TermsIndex index = new TermsIndex(frozen, fit, context.salt(), null);
       frozen
           .slots()
           .mapToObj(slot -> new Listing(frozen, slot))

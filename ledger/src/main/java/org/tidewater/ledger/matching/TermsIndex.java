@@ -1,5 +1,6 @@
 package org.tidewater.ledger.matching;
 
+import org.tidewater.ledger.table.Salt;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -23,7 +24,8 @@ import org.tidewater.protocol.value.Leg;
 
 /**
  * Unmatched listings in the order of their terms. A search reads a bounded few, however many trades
- * are equal and whatever a counterparty has offered.
+ * are equal and whatever a counterparty has offered. One with a common id stays {@link Unfiled} until
+ * a search needs that order, and is found alike either way.
  */
 final class TermsIndex {
   /** One that has a common id is filed under this too. Digests are odd. */
@@ -137,19 +139,44 @@ final class TermsIndex {
   /** A tree for each counterparty that has any, so most are tiny, and a flood slows no other. */
   private final List<@Nullable NavigableMap<Key, Integer>> trees = new ArrayList<>();
 
-  /** Of those pairs. It is all that most instructions read. */
+  /** Of those pairs. */
   private final BitSet occupied = new BitSet();
 
   private final Fit fit;
 
-  TermsIndex(Rows<?> rows, Fit fit) {
-    this.fit = fit;
-    this.rows = rows;
-  }
+  private final Unfiled unfiled;
+
+/** It hears of those that are filed. */
+private final @Nullable Likenesses likenesses;
+
+TermsIndex(Rows<?> rows, Fit fit, Salt salt, @Nullable Likenesses likenesses) {
+this.fit = fit;
+this.rows = rows;
+this.unfiled = new Unfiled(salt);
+this.likenesses = likenesses;
+}
 
   void add(Listing listing) {
-    int pair = listing.pair();
-    if (!hasAny(pair)) {
+if (!unfiled.add(listing)) {
+file(listing);
+}
+}
+
+void fileAll(int pair) {
+unfiled.drain(pair, slot -> fileNow(new Listing(rows, slot)));
+}
+
+private void fileNow(Listing listing) {
+var _ = unfiled.remove(listing);
+file(listing);
+}
+
+private void file(Listing listing) {
+if (likenesses != null) {
+likenesses.add(listing);
+}
+int pair = listing.pair();
+if (!occupied.get(pair)) {
       while (trees.size() <= pair) {
         trees.add(null);
       }
@@ -162,6 +189,11 @@ final class TermsIndex {
   }
 
   void remove(Listing listing) {
+if (unfiled.remove(listing)) {
+return;
+} else if (likenesses != null) {
+likenesses.remove(listing);
+}
     int pair = listing.pair();
     for (Key key : keysOf(listing)) {
       slotsOf(pair).remove(key);
@@ -173,16 +205,36 @@ final class TermsIndex {
   }
 
   private NavigableMap<Key, Integer> slotsOf(int pair) {
-    return hasAny(pair) ? requireNonNull(trees.get(pair)) : Collections.emptyNavigableMap();
+    return occupied.get(pair) ? requireNonNull(trees.get(pair)) : Collections.emptyNavigableMap();
   }
 
   boolean hasAny(int pair) {
-    return occupied.get(pair);
-  }
+return unfiled.hasAny(pair) || occupied.get(pair);
+}
+
+/** The only one with this id, if it is unfiled. Otherwise all with this id are now filed. */
+private @Nullable Listing lone(int pair, long id, MatchTerms terms) {
+int slot = unfiled.namesake(pair, id);
+Listing found = slot == Rows.NONE ? null : new Listing(rows, slot);
+if (found == null || found.pair() != pair || found.commonId() != id) {
+return null;
+} else if (hasFiled(pair, id, terms)) {
+fileNow(found);
+return null;
+}
+return found;
+}
 
   /** Whether any has the common id of these terms, or like them has none. */
   boolean hasNamesake(int pair, MatchTerms terms) {
-    Key middle = mirror(pair, terms.commonId(), terms);
+return lone(pair, terms.commonId(), terms) != null || hasFiled(pair, terms.commonId(), terms);
+}
+
+private boolean hasFiled(int pair, long id, MatchTerms terms) {
+if (!occupied.get(pair)) {
+return false;
+}
+Key middle = mirror(pair, id, terms);
     Key above = slotsOf(pair).ceilingKey(middle);
     Key below = slotsOf(pair).lowerKey(middle);
     return (above != null && above.id == middle.id) || (below != null && below.id == middle.id);
@@ -223,11 +275,21 @@ final class TermsIndex {
 
   private @Nullable Listing bestUnder(
       int pair, long id, MatchTerms terms, Predicate<Listing> fits) {
-    if (!hasAny(pair)) {
-      return null;
-    }
-    List<Listing> found = new ArrayList<>();
-    collect(mirror(pair, id, terms), amount -> fit.tolerates(terms, amount), fits, found);
+    if (id == ANY_ID) {
+fileAll(pair);
+}
+Key wanted = mirror(pair, id, terms);
+Listing lone = lone(pair, id, terms);
+if (lone != null) {
+MatchTerms its = lone.terms();
+Key key = Key.of(pair, id, its, its.side(), 0);
+boolean isInReach = key.compareGoods(wanted) == 0 && key.mayHaveDatesOf(wanted) && fit.tolerates(terms, key.amount);
+return isInReach && fits.test(lone) ? lone : null;
+} else if (!occupied.get(pair)) {
+return null;
+}
+List<Listing> found = new ArrayList<>();
+collect(wanted, amount -> fit.tolerates(terms, amount), fits, found);
     if (found.size() > 1) {
       found.sort(closestTo(terms));
     }
@@ -296,15 +358,19 @@ final class TermsIndex {
   /** Some of those with the same common id, whatever their other terms. */
   List<Listing> namesakes(int pair, MatchTerms terms) {
     List<Listing> found = new ArrayList<>();
-    if (terms.commonId() != CommonId.NONE) {
-      around(mirror(pair, terms.commonId(), terms), NEIGHBOURS, Sieve.ALL, found);
+    Listing lone = lone(pair, terms.commonId(), terms);
+if (lone != null) {
+found.add(lone);
+} else if (terms.commonId() != CommonId.NONE && occupied.get(pair)) {
+around(mirror(pair, terms.commonId(), terms), NEIGHBOURS, Sieve.ALL, found);
     }
     return found;
   }
 
   /** Those that lie nearest to where the other side of these terms would. */
   List<Listing> neighbours(int pair, MatchTerms terms, int reach, Sieve sieve) {
-    List<Listing> found = new ArrayList<>();
+fileAll(pair);
+List<Listing> found = new ArrayList<>();
     for (long id : new long[] {CommonId.NONE, ANY_ID}) {
       Key wanted = mirror(pair, id, terms);
       around(wanted, reach, sieve, found);

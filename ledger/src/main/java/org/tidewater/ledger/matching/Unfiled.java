@@ -6,8 +6,8 @@ import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Salt;
 
 /**
- * Listings that have a common id, have sent no note, and are in no {@link TermsIndex} yet. Nearly
- * every guess settles so. A search by id needs only the one with that id.
+ * The listings of a {@link TermsIndex} that it knows only by their common ids. Nearly every id is on
+ * one listing alone, and a search by id needs no other.
  */
 final class Unfiled {
   private final Salt salt;
@@ -23,8 +23,7 @@ final class Unfiled {
   /** False if it must be filed now. Many with one id would crowd the index. */
   boolean add(Listing listing) {
     long digest = salt.of(listing.commonId(), listing.pair());
-    if (listing.state().hasHash()
-        || !listing.hasCommonId()
+    if (!listing.hasCommonId() || listing.isOrphan()
         || byId.first(digest) != Index.END
         || !all.add(listing)) {
       return false;
@@ -42,7 +41,11 @@ final class Unfiled {
     return wasHere;
   }
 
-  /** The slot of the one with this id, or {@link Rows#NONE}. It is very seldom another's. */
+  boolean hasAny(int pair) {
+return all.hasAny(pair);
+}
+
+/** The slot of the one with this id, or {@link Rows#NONE}. It is very seldom another's. */
   int namesake(int pair, long commonId) {
     return byId.guess(salt.of(commonId, pair));
   }

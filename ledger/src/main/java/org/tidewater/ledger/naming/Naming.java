@@ -275,11 +275,12 @@ public final class Naming implements Principals {
 
   /** For one that has no EXPECT or lock. */
   public void list(InstructionRow row) {
-    dropAgreedTerms(row);
+Order.Settle order = row.order();
+dropAgreedTerms(row, order);
     row.setSecret(row.ownSecret());
     table.rehash(row, offerOf(row));
     row.become(Pairing.LISTED);
-    matching.open(row.slot(), row.hash(), requireNonNull(row.order().byName()).allegement());
+    matching.open(row.slot(), row.hash(), requireNonNull(order.byName()).allegement());
   }
 
   public boolean isRevoked(InstructionRow row) {
@@ -329,12 +330,11 @@ public final class Naming implements Principals {
    * its deadline binds, so the issuer waits for it under its own.
    */
   public void awaitAnswer(InstructionRow row) {
-    dropAgreedTerms(row);
+    dropAgreedTerms(row, row.order());
     row.become(Pairing.UNANSWERED);
   }
 
-  private void dropAgreedTerms(InstructionRow row) {
-    Order.Settle order = row.order();
+  private void dropAgreedTerms(InstructionRow row, Order.Settle order) {
     timers.set(row, Timers.NEVER);
     row.agreeOn(order.deadline(), order.date());
     days.begin(row, order);
@@ -346,7 +346,7 @@ public final class Naming implements Principals {
     if (mayHaveMatched) {
       row.noteLateAnswer();
     }
-    dropAgreedTerms(row);
+    dropAgreedTerms(row, row.order());
     row.become(Pairing.WAITING);
     driver.advance(row);
   }
