@@ -1,5 +1,6 @@
 package org.tidewater.ledger.matching;
 
+import org.tidewater.ledger.table.Damage;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -277,7 +278,9 @@ final class Listings {
 
   @Nullable Listing findOfParty(int party) {
     int slot = slotOfListing(party);
-    return slot == Rows.NONE ? null : at(slot);
+Listing found = slot == Rows.NONE ? null : at(slot);
+Damage.check(found == null || found.holder() == party, "the index of listings");
+return found;
   }
 
   private int slotOfListing(int party) {
