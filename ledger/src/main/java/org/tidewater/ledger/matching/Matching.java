@@ -120,8 +120,8 @@ return listings.alleged().hasAny(pair) && choices.isInVain(pair, listings.ofPart
     long notesMillis =
         counterparties.backlogMillis() + MARGINS_TO_A_SECOND_LOOK * context.ladder().hopMillis();
     if (choices.patienceMillis(own.deadline(), own.listedMillis()) <= notesMillis
-        && to.queued() < Counterparty.BODIES_A_ROUND_TRIP) {
-      var _ = to.send(new Note.Hint(Note.NO_HASH, own.terms()).toBytes());
+        && to.queued() < to.bodiesARoundTrip()) {
+      var _ = to.send(new Note.Hint(Note.NO_HASH, own.terms()).toBytes(to.level()));
     }
   }
 
