@@ -205,18 +205,18 @@ public final class Archive {
     return find(id, reference, Abridgement.BRIEF, Reference::readsAs) != null;
   }
 
-  
   private @Nullable Instruction find(
       ClientId id,
       Reference reference,
       Abridgement abridgement,
       BiPredicate<Reference, Reference> same) {
-Client client = clients.known(id);
-long digest = keys.ofReference(id, reference);
-if (client == null || !indexes.mayHold(digest)) {
-return null;
-}
-    StoredOutcome.Filter filter = (its, _, rest) -> its == client.number && mayBeginWith(rest, reference);
+    Client client = clients.known(id);
+    long digest = keys.ofReference(id, reference);
+    if (client == null || !indexes.mayHold(digest)) {
+      return null;
+    }
+    StoredOutcome.Filter filter =
+        (its, _, rest) -> its == client.number && mayBeginWith(rest, reference);
     Predicate<StoredOutcome> confirmed =
         outcome ->
             outcome.client() == client.number
@@ -234,22 +234,22 @@ return null;
   }
 
   /**
- * Whether it may begin with any spelling of the reference. It compares only as far as both are
- * ASCII, where each character is one byte, and has no other spelling.
- */
-private static boolean mayBeginWith(ByteReader record, Reference reference) {
-String text = reference.value();
-int first = record.peekByte(0) > Byte.MAX_VALUE ? 2 : 1;
-for (int i = 0; i < Math.min(text.length(), record.remaining() - first); i++) {
-int stored = record.peekByte(first + i);
-if (stored != text.charAt(i)) {
-return Math.max(stored, text.charAt(i)) > Byte.MAX_VALUE;
-} else if (stored > Byte.MAX_VALUE) {
-break;
-}
-}
-return true;
-}
+   * Whether it may begin with any spelling of the reference. It compares only as far as both are
+   * ASCII, where each character is one byte, and has no other spelling.
+   */
+  private static boolean mayBeginWith(ByteReader record, Reference reference) {
+    String text = reference.value();
+    int first = record.peekByte(0) > Byte.MAX_VALUE ? 2 : 1;
+    for (int i = 0; i < Math.min(text.length(), record.remaining() - first); i++) {
+      int stored = record.peekByte(first + i);
+      if (stored != text.charAt(i)) {
+        return Math.max(stored, text.charAt(i)) > Byte.MAX_VALUE;
+      } else if (stored > Byte.MAX_VALUE) {
+        break;
+      }
+    }
+    return true;
+  }
 
   /**
    * Rule 10: whether any client has used this hash, as the party with the secret or as the other. A
@@ -273,15 +273,17 @@ return true;
   private boolean hasPlayed(
       IntPredicate byClient, HashLock hash, boolean holdsSecret, Predicate<StoredOutcome> wanted) {
     long digest = keys.ofHash(hash);
-return indexes.mayHold(digest) && findTrade(digest,
-            (its, _, _) -> byClient.test(its),
-            Abridgement.BRIEF,
-            outcome ->
-                byClient.test(outcome.client())
-                    && hash.equals(outcome.usedHash())
-                    && outcome.heldSecret() == holdsSecret
-                    && wanted.test(outcome))
-        != null;
+    return indexes.mayHold(digest)
+        && findTrade(
+                digest,
+                (its, _, _) -> byClient.test(its),
+                Abridgement.BRIEF,
+                outcome ->
+                    byClient.test(outcome.client())
+                        && hash.equals(outcome.usedHash())
+                        && outcome.heldSecret() == holdsSecret
+                        && wanted.test(outcome))
+            != null;
   }
 
   private @Nullable StoredOutcome findTrade(

@@ -51,16 +51,16 @@ final class Indexes {
   }
 
   /** False for nearly every key that is new. */
-boolean mayHold(long digest) {
-for (int i = 0; i < all.size(); i++) {
-if (all.get(i).mayHold(digest)) {
-return true;
-}
-}
-return false;
-}
+  boolean mayHold(long digest) {
+    for (int i = 0; i < all.size(); i++) {
+      if (all.get(i).mayHold(digest)) {
+        return true;
+      }
+    }
+    return false;
+  }
 
-long touchToFind(Digests digests) {
+  long touchToFind(Digests digests) {
     long sum = 0;
     for (PageIndex index : all) {
       sum += index.touchToFind(digests);

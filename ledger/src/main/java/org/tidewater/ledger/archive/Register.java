@@ -85,12 +85,15 @@ final class Register {
   }
 
   private @Nullable StoredRefusal refusal(Subject subject, long count) {
-long digest = keys.of(subject, count);
-return !index.mayHold(digest) ? null : find(digest,
-        record ->
-            subject.begins(record) && record.readVarint() == count
-                ? StoredRefusal.read(count, record)
-                : null);
+    long digest = keys.of(subject, count);
+    return !index.mayHold(digest)
+        ? null
+        : find(
+            digest,
+            record ->
+                subject.begins(record) && record.readVarint() == count
+                    ? StoredRefusal.read(count, record)
+                    : null);
   }
 
   private <T> @Nullable T find(long digest, Function<ByteReader, @Nullable T> reader) {

@@ -103,10 +103,10 @@ public final class PageIndex {
   }
 
   public boolean mayHold(long digest) {
-return find(digest, _ -> Boolean.TRUE) != null;
-}
+    return find(digest, _ -> Boolean.TRUE) != null;
+  }
 
-/** Starts the loads that adding these keys will need. */
+  /** Starts the loads that adding these keys will need. */
   public long touchToAdd(Digests digests) {
     long sum = 0;
     for (int i = 0; i < digests.size(); i++) {

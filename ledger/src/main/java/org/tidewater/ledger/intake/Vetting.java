@@ -139,7 +139,9 @@ public final class Vetting {
       return refuse(Refusal.NOT_A_BUSINESS_DAY, Field.SETTLEMENT_DATE);
     }
     first = checkTimes(days.timed(order, nowMillis), nowMillis);
-return first.isPresent() ? first : unless(!defersUntold(order, nowMillis), Refusal.DATE_UNTOLD, Field.SETTLEMENT_DATE);
+    return first.isPresent()
+        ? first
+        : unless(!defersUntold(order, nowMillis), Refusal.DATE_UNTOLD, Field.SETTLEMENT_DATE);
   }
 
   /** Whether the version that it amends, or the allegement that it accepts, has its day already. */
@@ -232,16 +234,16 @@ return first.isPresent() ? first : unless(!defersUntold(order, nowMillis), Refus
   }
 
   private Optional<Refused> checkTimes(Order.Settle order, long nowMillis) {
-long expiryMillis = context.headroom().expiryMillis(order.scope(), order.deadline());
-if (nowMillis >= expiryMillis) {
-return refuse(Refusal.DEADLINE_TOO_NEAR, Field.DEADLINE);
-} else if (!context.ladder().admits(nowMillis, order.deadline())) {
-return refuse(Refusal.DEADLINE_TOO_FAR, Field.DEADLINE);
-} else if (calendar().opensMillis(order.date()) >= expiryMillis) {
-return refuse(Refusal.DATE_TOO_LATE, Field.SETTLEMENT_DATE);
-}
-return checkRoom(order);
-}
+    long expiryMillis = context.headroom().expiryMillis(order.scope(), order.deadline());
+    if (nowMillis >= expiryMillis) {
+      return refuse(Refusal.DEADLINE_TOO_NEAR, Field.DEADLINE);
+    } else if (!context.ladder().admits(nowMillis, order.deadline())) {
+      return refuse(Refusal.DEADLINE_TOO_FAR, Field.DEADLINE);
+    } else if (calendar().opensMillis(order.date()) >= expiryMillis) {
+      return refuse(Refusal.DATE_TOO_LATE, Field.SETTLEMENT_DATE);
+    }
+    return checkRoom(order);
+  }
 
   private Optional<Refused> checkListed(Asset asset, Field field) {
     InstrumentList list = context.rulebook().instruments();
@@ -257,13 +259,9 @@ return checkRoom(order);
         : unless(listed.asset().equals(asset), Refusal.JUST_LISTED, Field.NONE);
   }
 
-  
-
   private BusinessCalendar calendar() {
     return context.rulebook().calendar();
   }
-
-  
 
   private Optional<Refused> checkRoom(Order.Settle order) {
     return unless(
@@ -274,21 +272,22 @@ return checkRoom(order);
         Field.NONE);
   }
 
-  private Optional<Refused> checkOtherSide(Command.Instruct request, Order.Settle order, @Nullable HashLock drawn) {
-if (order.byName() != null) {
-return checkByName(request, order);
-} else if (names.namesRevoked(order)) {
-return refuse(Refusal.COUNTERPARTY_REVOKED, Field.COUNTERPARTY);
-}
-return order.holdsSecret() ? checkSecret(order, drawn) : checkTicket(request.client(), order);
-}
+  private Optional<Refused> checkOtherSide(
+      Command.Instruct request, Order.Settle order, @Nullable HashLock drawn) {
+    if (order.byName() != null) {
+      return checkByName(request, order);
+    } else if (names.namesRevoked(order)) {
+      return refuse(Refusal.COUNTERPARTY_REVOKED, Field.COUNTERPARTY);
+    }
+    return order.holdsSecret() ? checkSecret(order, drawn) : checkTicket(request.client(), order);
+  }
 
   private Optional<Refused> checkByName(Command.Instruct request, Order.Settle order) {
-if (order.ticket() != null) {
-return refuse(Refusal.TICKET_BY_NAME, Field.TICKET);
-} else if (order.scope().isInternal()) {
-return refuse(Refusal.INTERNAL_BY_NAME, Field.INTERNAL);
-}
+    if (order.ticket() != null) {
+      return refuse(Refusal.TICKET_BY_NAME, Field.TICKET);
+    } else if (order.scope().isInternal()) {
+      return refuse(Refusal.INTERNAL_BY_NAME, Field.INTERNAL);
+    }
     Counterparty other = naming.counterpartyOf(order);
     if (other == null) {
       String name = requireNonNull(order.names().counterparty()).value();

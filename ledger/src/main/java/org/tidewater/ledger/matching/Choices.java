@@ -66,8 +66,7 @@ record Choices(Context context, Listings listings, Fit fit, Crossings crossings)
 
   /** Whether an unmatched instruction here has a better right to an allegement than a stranger. */
   boolean hasKinHere(Listing theirs) {
-    return listings.unmatched().stream()
-        .anyMatch(own -> hasKin(own, theirs));
+    return listings.unmatched().stream().anyMatch(own -> hasKin(own, theirs));
   }
 
   private boolean hasKin(TermsIndex index, Listing listing) {

@@ -40,10 +40,10 @@ final class Deferred {
   }
 
   boolean hasAny(int pair) {
-return counts.of(pair) > 0;
-}
+    return counts.of(pair) > 0;
+  }
 
-/** The action must remove each slot that it is given. */
+  /** The action must remove each slot that it is given. */
   void drain(int pair, IntConsumer action) {
     for (int slot = 0, left = counts.of(pair); left > 0; slot++) {
       if (pairs[slot] == pair) {

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.matching;
 
-import org.tidewater.ledger.table.Damage;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -18,6 +17,7 @@ import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
 import org.tidewater.ledger.context.Sweeps;
 import org.tidewater.ledger.matching.Listing.State;
+import org.tidewater.ledger.table.Damage;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Index;
 import org.tidewater.ledger.table.Rows;
@@ -38,7 +38,7 @@ final class Listings {
   private final Index byHash = new Index();
   private final LongToIntFunction slotOfParty;
   private final TermsIndex guessing;
-  
+
   private final TermsIndex waiting;
   private final TermsIndex open;
   private final TermsIndex returnedTickets;
@@ -69,7 +69,7 @@ final class Listings {
     this.context = context;
     this.fit = fit;
     guessing = new TermsIndex(rows, fit, context.salt(), likenesses);
-    
+
     waiting = new TermsIndex(rows, fit, context.salt(), likenesses);
     open = new TermsIndex(rows, fit, context.salt(), likenesses);
     returnedTickets = new TermsIndex(rows, fit, context.salt(), likenesses);
@@ -153,10 +153,6 @@ final class Listings {
       byParty[listing.holder()] = slot + 1;
     }
   }
-
-  
-
-  
 
   private @Nullable TermsIndex indexOf(Listing listing) {
     return switch (listing.state()) {
@@ -278,9 +274,9 @@ final class Listings {
 
   @Nullable Listing findOfParty(int party) {
     int slot = slotOfListing(party);
-Listing found = slot == Rows.NONE ? null : at(slot);
-Damage.check(found == null || found.holder() == party, "the index of listings");
-return found;
+    Listing found = slot == Rows.NONE ? null : at(slot);
+    Damage.check(found == null || found.holder() == party, "the index of listings");
+    return found;
   }
 
   private int slotOfListing(int party) {
@@ -307,7 +303,7 @@ return found;
   }
 
   Likenesses likenesses(int pair) {
-unmatched.forEach(index -> index.fileAll(pair));
+    unmatched.forEach(index -> index.fileAll(pair));
     return likenesses;
   }
 
@@ -319,14 +315,14 @@ unmatched.forEach(index -> index.fileAll(pair));
     return returnedTickets;
   }
 
-TermsIndex guessing() {
-return guessing;
-}
+  TermsIndex guessing() {
+    return guessing;
+  }
 
-/** Between them they have every instruction here that has no partner. */
-List<TermsIndex> unmatched() {
-return unmatched;
-}
+  /** Between them they have every instruction here that has no partner. */
+  List<TermsIndex> unmatched() {
+    return unmatched;
+  }
 
   TermsIndex alleged() {
     return alleged;

@@ -107,8 +107,9 @@ public final class Matching {
   }
 
   public boolean isGuessingInVain(int party, int pair) {
-return listings.alleged().hasAny(pair) && choices.isInVain(pair, listings.ofParty(party).terms(), false);
-}
+    return listings.alleged().hasAny(pair)
+        && choices.isInVain(pair, listings.ofParty(party).terms(), false);
+  }
 
   /**
    * Two guesses whose terms differ would otherwise end only by the clock, which is too late for one

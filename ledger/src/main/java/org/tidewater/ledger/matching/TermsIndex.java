@@ -1,6 +1,5 @@
 package org.tidewater.ledger.matching;
 
-import org.tidewater.ledger.table.Salt;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -20,12 +19,13 @@ import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.table.Rows;
+import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.value.Leg;
 
 /**
  * Unmatched listings in the order of their terms. A search reads a bounded few, however many trades
- * are equal and whatever a counterparty has offered. One with a common id stays {@link Unfiled} until
- * a search needs that order, and is found alike either way.
+ * are equal and whatever a counterparty has offered. One with a common id stays {@link Unfiled}
+ * until a search needs that order, and is found alike either way.
  */
 final class TermsIndex {
   /** One that has a common id is filed under this too. Digests are odd. */
@@ -146,37 +146,37 @@ final class TermsIndex {
 
   private final Unfiled unfiled;
 
-/** It hears of those that are filed. */
-private final @Nullable Likenesses likenesses;
+  /** It hears of those that are filed. */
+  private final @Nullable Likenesses likenesses;
 
-TermsIndex(Rows<?> rows, Fit fit, Salt salt, @Nullable Likenesses likenesses) {
-this.fit = fit;
-this.rows = rows;
-this.unfiled = new Unfiled(salt);
-this.likenesses = likenesses;
-}
+  TermsIndex(Rows<?> rows, Fit fit, Salt salt, @Nullable Likenesses likenesses) {
+    this.fit = fit;
+    this.rows = rows;
+    this.unfiled = new Unfiled(salt);
+    this.likenesses = likenesses;
+  }
 
   void add(Listing listing) {
-if (!unfiled.add(listing)) {
-file(listing);
-}
-}
+    if (!unfiled.add(listing)) {
+      file(listing);
+    }
+  }
 
-void fileAll(int pair) {
-unfiled.drain(pair, slot -> fileNow(new Listing(rows, slot)));
-}
+  void fileAll(int pair) {
+    unfiled.drain(pair, slot -> fileNow(new Listing(rows, slot)));
+  }
 
-private void fileNow(Listing listing) {
-var _ = unfiled.remove(listing);
-file(listing);
-}
+  private void fileNow(Listing listing) {
+    var _ = unfiled.remove(listing);
+    file(listing);
+  }
 
-private void file(Listing listing) {
-if (likenesses != null) {
-likenesses.add(listing);
-}
-int pair = listing.pair();
-if (!occupied.get(pair)) {
+  private void file(Listing listing) {
+    if (likenesses != null) {
+      likenesses.add(listing);
+    }
+    int pair = listing.pair();
+    if (!occupied.get(pair)) {
       while (trees.size() <= pair) {
         trees.add(null);
       }
@@ -189,11 +189,11 @@ if (!occupied.get(pair)) {
   }
 
   void remove(Listing listing) {
-if (unfiled.remove(listing)) {
-return;
-} else if (likenesses != null) {
-likenesses.remove(listing);
-}
+    if (unfiled.remove(listing)) {
+      return;
+    } else if (likenesses != null) {
+      likenesses.remove(listing);
+    }
     int pair = listing.pair();
     for (Key key : keysOf(listing)) {
       slotsOf(pair).remove(key);
@@ -209,32 +209,32 @@ likenesses.remove(listing);
   }
 
   boolean hasAny(int pair) {
-return unfiled.hasAny(pair) || occupied.get(pair);
-}
+    return unfiled.hasAny(pair) || occupied.get(pair);
+  }
 
-/** The only one with this id, if it is unfiled. Otherwise all with this id are now filed. */
-private @Nullable Listing lone(int pair, long id, MatchTerms terms) {
-int slot = unfiled.namesake(pair, id);
-Listing found = slot == Rows.NONE ? null : new Listing(rows, slot);
-if (found == null || found.pair() != pair || found.commonId() != id) {
-return null;
-} else if (hasFiled(pair, id, terms)) {
-fileNow(found);
-return null;
-}
-return found;
-}
+  /** The only one with this id, if it is unfiled. Otherwise all with this id are now filed. */
+  private @Nullable Listing lone(int pair, long id, MatchTerms terms) {
+    int slot = unfiled.namesake(pair, id);
+    Listing found = slot == Rows.NONE ? null : new Listing(rows, slot);
+    if (found == null || found.pair() != pair || found.commonId() != id) {
+      return null;
+    } else if (hasFiled(pair, id, terms)) {
+      fileNow(found);
+      return null;
+    }
+    return found;
+  }
 
   /** Whether any has the common id of these terms, or like them has none. */
   boolean hasNamesake(int pair, MatchTerms terms) {
-return lone(pair, terms.commonId(), terms) != null || hasFiled(pair, terms.commonId(), terms);
-}
+    return lone(pair, terms.commonId(), terms) != null || hasFiled(pair, terms.commonId(), terms);
+  }
 
-private boolean hasFiled(int pair, long id, MatchTerms terms) {
-if (!occupied.get(pair)) {
-return false;
-}
-Key middle = mirror(pair, id, terms);
+  private boolean hasFiled(int pair, long id, MatchTerms terms) {
+    if (!occupied.get(pair)) {
+      return false;
+    }
+    Key middle = mirror(pair, id, terms);
     Key above = slotsOf(pair).ceilingKey(middle);
     Key below = slotsOf(pair).lowerKey(middle);
     return (above != null && above.id == middle.id) || (below != null && below.id == middle.id);
@@ -276,20 +276,23 @@ Key middle = mirror(pair, id, terms);
   private @Nullable Listing bestUnder(
       int pair, long id, MatchTerms terms, Predicate<Listing> fits) {
     if (id == ANY_ID) {
-fileAll(pair);
-}
-Key wanted = mirror(pair, id, terms);
-Listing lone = lone(pair, id, terms);
-if (lone != null) {
-MatchTerms its = lone.terms();
-Key key = Key.of(pair, id, its, its.side(), 0);
-boolean isInReach = key.compareGoods(wanted) == 0 && key.mayHaveDatesOf(wanted) && fit.tolerates(terms, key.amount);
-return isInReach && fits.test(lone) ? lone : null;
-} else if (!occupied.get(pair)) {
-return null;
-}
-List<Listing> found = new ArrayList<>();
-collect(wanted, amount -> fit.tolerates(terms, amount), fits, found);
+      fileAll(pair);
+    }
+    Key wanted = mirror(pair, id, terms);
+    Listing lone = lone(pair, id, terms);
+    if (lone != null) {
+      MatchTerms its = lone.terms();
+      Key key = Key.of(pair, id, its, its.side(), 0);
+      boolean isInReach =
+          key.compareGoods(wanted) == 0
+              && key.mayHaveDatesOf(wanted)
+              && fit.tolerates(terms, key.amount);
+      return isInReach && fits.test(lone) ? lone : null;
+    } else if (!occupied.get(pair)) {
+      return null;
+    }
+    List<Listing> found = new ArrayList<>();
+    collect(wanted, amount -> fit.tolerates(terms, amount), fits, found);
     if (found.size() > 1) {
       found.sort(closestTo(terms));
     }
@@ -359,18 +362,18 @@ collect(wanted, amount -> fit.tolerates(terms, amount), fits, found);
   List<Listing> namesakes(int pair, MatchTerms terms) {
     List<Listing> found = new ArrayList<>();
     Listing lone = lone(pair, terms.commonId(), terms);
-if (lone != null) {
-found.add(lone);
-} else if (terms.commonId() != CommonId.NONE && occupied.get(pair)) {
-around(mirror(pair, terms.commonId(), terms), NEIGHBOURS, Sieve.ALL, found);
+    if (lone != null) {
+      found.add(lone);
+    } else if (terms.commonId() != CommonId.NONE && occupied.get(pair)) {
+      around(mirror(pair, terms.commonId(), terms), NEIGHBOURS, Sieve.ALL, found);
     }
     return found;
   }
 
   /** Those that lie nearest to where the other side of these terms would. */
   List<Listing> neighbours(int pair, MatchTerms terms, int reach, Sieve sieve) {
-fileAll(pair);
-List<Listing> found = new ArrayList<>();
+    fileAll(pair);
+    List<Listing> found = new ArrayList<>();
     for (long id : new long[] {CommonId.NONE, ANY_ID}) {
       Key wanted = mirror(pair, id, terms);
       around(wanted, reach, sieve, found);

@@ -6,8 +6,8 @@ import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Salt;
 
 /**
- * The listings of a {@link TermsIndex} that it knows only by their common ids. Nearly every id is on
- * one listing alone, and a search by id needs no other.
+ * The listings of a {@link TermsIndex} that it knows only by their common ids. Nearly every id is
+ * on one listing alone, and a search by id needs no other.
  */
 final class Unfiled {
   private final Salt salt;
@@ -23,7 +23,8 @@ final class Unfiled {
   /** False if it must be filed now. Many with one id would crowd the index. */
   boolean add(Listing listing) {
     long digest = salt.of(listing.commonId(), listing.pair());
-    if (!listing.hasCommonId() || listing.isOrphan()
+    if (!listing.hasCommonId()
+        || listing.isOrphan()
         || byId.first(digest) != Index.END
         || !all.add(listing)) {
       return false;
@@ -42,10 +43,10 @@ final class Unfiled {
   }
 
   boolean hasAny(int pair) {
-return all.hasAny(pair);
-}
+    return all.hasAny(pair);
+  }
 
-/** The slot of the one with this id, or {@link Rows#NONE}. It is very seldom another's. */
+  /** The slot of the one with this id, or {@link Rows#NONE}. It is very seldom another's. */
   int namesake(int pair, long commonId) {
     return byId.guess(salt.of(commonId, pair));
   }

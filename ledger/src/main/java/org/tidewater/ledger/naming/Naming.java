@@ -257,9 +257,12 @@ public final class Naming implements Principals {
    */
   public void reviewGuess(InstructionRow row) {
     if (context.nowMillis() >= row.guessEndMillis()) {
-      boolean isOver = row.guessEndMillis() == 0 || matching.isGuessingInVain(row.slot(), row.pair());
+      boolean isOver =
+          row.guessEndMillis() == 0 || matching.isGuessingInVain(row.slot(), row.pair());
       row.guessUntil(isOver ? 0 : guesses.reviewMillis(row));
-      if (context.nowMillis() < row.guessEndMillis() && !row.holdsSecret() && !pacer.isOverloaded()) {
+      if (context.nowMillis() < row.guessEndMillis()
+          && !row.holdsSecret()
+          && !pacer.isOverloaded()) {
         matching.hintIfPressed(row.slot());
       }
     }
@@ -275,8 +278,8 @@ public final class Naming implements Principals {
 
   /** For one that has no EXPECT or lock. */
   public void list(InstructionRow row) {
-Order.Settle order = row.order();
-dropAgreedTerms(row, order);
+    Order.Settle order = row.order();
+    dropAgreedTerms(row, order);
     row.setSecret(row.ownSecret());
     table.rehash(row, offerOf(row));
     row.become(Pairing.LISTED);

@@ -69,8 +69,8 @@ public record PartyName(String value) {
     for (char c : chars) {
       if (isSignificant(c)) {
         // Most names then need no second copy.
-char upper = c >= 'a' && c <= 'z' ? (char) (c - 'a' + 'A') : c;
-chars[kept++] = c < 0xc0 || keepsStrokes ? upper : unstruck(c);
+        char upper = c >= 'a' && c <= 'z' ? (char) (c - 'a' + 'A') : c;
+        chars[kept++] = c < 0xc0 || keepsStrokes ? upper : unstruck(c);
       }
     }
     String letters = new String(chars, 0, kept).toUpperCase(Locale.ROOT);
