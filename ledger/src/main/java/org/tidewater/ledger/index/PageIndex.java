@@ -102,6 +102,10 @@ public final class PageIndex {
     return found;
   }
 
+  public boolean mayHold(long digest) {
+    return find(digest, _ -> Boolean.TRUE) != null;
+  }
+
   /** Starts the loads that adding these keys will need. */
   public long touchToAdd(Digests digests) {
     long sum = 0;
