@@ -55,6 +55,17 @@ One hook, where a phase advances, was not enough: a mismatch also changes when a
 - **A block's cash is confirmed as it was booked.** The largest allocation absorbs a difference within the tolerance, so the stated amounts would not add up to what was paid.
 - **Schemas.** ISO's files are not in the repository, so the tests derive a schema from Prowide's classes. That has the elements, their order and which are required, but no codes, lengths or patterns. `-Diso.schemas=FOLDER` uses ISO's own. No schema of sese.021 was at hand.
 
+## An upload of 100,000 messages
+
+The default network ran as 19 processes on 4 cores of a busy machine, with only the first tier of compilation. One trade at a time was made meanwhile, by ticket. A tenth of the uploaded sales were funded. Each row is one run.
+
+| sese.023 | Size | Took | The other trades: median before, median during, longest |
+|---|---|---|---|
+| Plain | 58 MiB | 49 s | 294 ms, 399 ms, 9.2 s, with 24 answers of 429 |
+| In 1,000 pools | 76 MiB | 52 s | 249 ms, 350 ms, 1.3 s |
+
+All were accepted, and every other trade settled. So a plain upload can still put off its own ledger's other trades. The process that took both files peaked at 2.1 GiB, with a heap of 5.5 GiB, and the other two replicas at 265 MiB.
+
 ## What is left
 
 | Step | Design | Needs |

@@ -10,6 +10,7 @@ final class Sese023Links {
   private static final String POOL_ID = "Lnkgs/Ref/PoolId";
   private static final String COUNTS = "NbCounts";
   private static final String SIZE = COUNTS + "/TtlNb/TtlOfLkdInstrs";
+  private static final String PLACE = COUNTS + "/TtlNb/CurInstrNb";
   private static final int LARGEST_POOL = 1_000;
 
   private final Element message;
@@ -64,6 +65,10 @@ final class Sese023Links {
       draft.refuse("pool", POOL_ID + " names several pools");
     } else if (size < 1 || size > LARGEST_POOL) {
       draft.refuse("pool", SIZE + " must be there once, and from 1 to " + LARGEST_POOL);
+    } else if (message.texts(PLACE).stream()
+        .anyMatch(place -> place.matches("\\d{1,9}") && Integer.parseInt(place) > size)) {
+      // The count may be too small, and the block would open without its last parts.
+      draft.refuse("pool", PLACE + " is above the pool's count");
     } else if (draft.get(Column.AMENDMENT) != null) {
       draft.refuse("pool", "a pool's part cannot be amended; cancel it, and send another");
     } else {

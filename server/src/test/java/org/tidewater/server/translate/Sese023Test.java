@@ -174,6 +174,7 @@ class Sese023Test {
           >3<                   | >0<                     | from 1 to 1000
           >3<                   | >1001<                  | from 1 to 1000
           >3<                   | >three<                 | from 1 to 1000
+          >1<                   | >4<                     | CurInstrNb is above
           <Lnkgs>               | <Lnkgs><Ref><PoolId>Q</PoolId></Ref></Lnkgs>$0 | several pools
           WITH                  | AFTE                    | linkage:
           <NbCounts>.*NbCounts> |                         | WITH is only for
