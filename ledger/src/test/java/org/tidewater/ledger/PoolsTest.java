@@ -262,4 +262,22 @@ class PoolsTest extends LostSpanFixture {
     assertThat(named("a").status()).isEqualTo(Status.SETTLED);
     assertThat(holdings().get(1)).isEqualTo(30);
   }
+
+  @Test
+  void aClaimFindsThePartsThatCameInTheLostSpan() {
+    List<Command.Instruct> parts = List.of(part("a", OTHER, 30, 2), part("b", THIRD, 10, 2));
+    backUp();
+    sell();
+    parts.forEach(this::send);
+    net.pass(10_000);
+    lose("beta");
+    net.pass(1_000);
+
+    claim(Pooling.gather(parts, UnaryOperator.identity(), new Hasher()));
+
+    assertThat(named("a")).extracting(Instruction::status).isEqualTo(Status.SETTLED);
+    assertThat(named("b")).extracting(Instruction::status).isEqualTo(Status.SETTLED);
+    assertThat(send(changed(parts.getLast(), order -> order.remarked(Remarks.NONE))))
+        .isInstanceOf(Result.Refused.class);
+  }
 }

@@ -85,8 +85,32 @@ public final class Pools {
               : null;
     } else if (table.wasEverUsed() && request instanceof Control control) {
       own = control(control, sender);
+    } else if (request instanceof Command.Claim claim
+        && Pooling.isGathered(claim.request().order())) {
+      own = claim(claim, sender);
     }
     return own != null ? own : oversight.serve(request, sender);
+  }
+
+  /** Parts that came in the lost span lead to their block again, though no copy of one is known. */
+  private Result claim(Command.Claim claim, Sender sender) {
+    Result result = oversight.serve(claim, sender);
+    if (!(result instanceof Result.Accepted)) {
+      return result;
+    }
+    Command.Instruct block = claim.request();
+    archive.seed(block.entropy());
+    if (table.isEmpty()) {
+      table.noteUse(context.loss().epoch());
+    }
+    for (PartList.Part part : Pooling.orderOf(block).remarks().parts().all()) {
+      Reference reference = new Reference(part.reference());
+      if (!clerk.hasAnswered(block.client(), reference)) {
+        archive.addNote(Subject.part(block.client(), reference), " " + block.reference().value());
+        useUp(block.client(), reference);
+      }
+    }
+    return result;
   }
 
   private @Nullable Result ifIdOfAPool(Command.Instruct sent) {
