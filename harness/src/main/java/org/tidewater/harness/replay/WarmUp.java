@@ -51,6 +51,8 @@ public final class WarmUp {
   private static final int LONG_RUN_TRADES = 2_000_000;
   private static final int MAX_RATE = 500_000;
   private static final int KEEPING_UP_MILLIS = 1_000;
+  private static final Duration LONG_ENOUGH_TO_OPTIMISE = Duration.ofSeconds(10);
+  private static final int MOST_BUYER_LAG_MILLIS = 500;
   private static final long FLOAT = 1_000_000_000;
   private static final int ONE_FAILS_IN = 25;
 
@@ -122,6 +124,11 @@ public final class WarmUp {
           balances.put(new AssetPosition(account, isin), FLOAT);
           balances.put(new AssetPosition(account, currency), FLOAT);
         });
+    if (duration.compareTo(LONG_ENOUGH_TO_OPTIMISE) >= 0) {
+      // Met for the first time at the end, withdrawing would throw the hottest compiled code away.
+      funding.fund(holdings());
+      funding.withdraw(holdings());
+    }
     funding.fund(holdings());
 
     int rate = Math.max(FIRST_RATE, target / 16);
@@ -163,10 +170,12 @@ public final class WarmUp {
     Trade model = models.get(random.nextInt(models.size()));
     boolean doomed = atMillis < ROUND_MILLIS / 2 && random.nextInt(ONE_FAILS_IN) == 0;
     int cause = doomed ? random.nextInt(3) : -1;
+    int lagMillis =
+        doomed ? 0 : Math.clamp(model.buyerAtMillis() - model.sellerAtMillis(), 0, MOST_BUYER_LAG_MILLIS);
     return new Trade(
         "warm-up-" + ++drawn,
         atMillis,
-        cause == 0 ? Trade.ABSENT : atMillis + random.nextInt(20),
+        cause == 0 ? Trade.ABSENT : atMillis + lagMillis,
         accountAt(model.seller().ledger()),
         accountAt(model.buyer().ledger()),
         isin,

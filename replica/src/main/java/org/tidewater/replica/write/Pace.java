@@ -164,7 +164,9 @@ public final class Pace {
 
   /** Hears that the results of an entry of messages were let go, so long after it was proposed. */
   public void committed(long tookMillis) {
-    host.committed(tookMillis);
+    if (place.isShared()) {
+      host.committed(tookMillis, Math.min(tookMillis, distanceMillis.getAsLong()), place.beatMillis / Tempo.HUB_BEAT_MILLIS);
+    }
   }
 
   private long beatAfter(long millis) {

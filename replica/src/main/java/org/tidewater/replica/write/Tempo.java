@@ -3,9 +3,9 @@ package org.tidewater.replica.write;
 import java.util.function.IntSupplier;
 
 /**
- * The one controller of a host's beats. They are short while its machine has room, and long when it
- * is full, since fewer and fuller entries cost less. Nothing here bears on safety. See
- * journal/tempo.md.
+ * The one controller of a host's beats. They are short while its machine has room, and long when
+ * its processors are full or its commits are slow, since fewer and fuller entries cost less. Nothing
+ * here bears on safety. See journal/tempo.md.
  *
  * <p>A small ledger never uses up its own beats, and each entry between beats costs its host a sync
  * and a packet for every follower, keeper and neighbour. So once a host's leaders together make
@@ -44,6 +44,9 @@ public final class Tempo {
 
   private static final double ENTRIES_A_HUB_BEAT_OF_CHANGE = 50;
 
+  /** A beat that is shorter than this part of a commit saves little waiting, and crowds the disk. */
+  private static final double LEAST_PART_OF_A_COMMIT = 0.5;
+
   private final IntSupplier fullPercent;
   private int lastPercent;
   private double stretch = LEAST_STRETCH;
@@ -53,6 +56,9 @@ public final class Tempo {
 
   private long busyUntilMillis;
   private double commitMillis;
+
+  /** The same without the distance to the followers, and for each hub's beat in an entry's own. */
+  private double commitMillisAUnit;
 
   /** {@code fullPercent} says how little processor time is left for this host. */
   public Tempo(IntSupplier fullPercent) {
@@ -69,7 +75,7 @@ public final class Tempo {
     }
   }
 
-  /** By how much a beat is lengthened or shortened. */
+  /** By how much the processors' load lengthens or shortens a beat. */
   double stretch() {
     return stretch;
   }
@@ -78,7 +84,8 @@ public final class Tempo {
    * The hubs' beat. Every other on the host is a multiple, so that they share syncs and packets.
    */
   int unitMillis() {
-    return (int) Math.round(HUB_BEAT_MILLIS * stretch);
+    double millis = Math.max(HUB_BEAT_MILLIS * stretch, LEAST_PART_OF_A_COMMIT * commitMillisAUnit);
+    return (int) Math.round(Math.min(millis, HUB_BEAT_MILLIS * MOST_STRETCH));
   }
 
   void proposed(int unstretchedBeatMillis, long nowMillis) {
@@ -97,13 +104,20 @@ public final class Tempo {
    * machine every answer is late, and each search only adds to the work.
    */
   public int slackMillis() {
-    return (int) (MOST_SLACK_MILLIS * Math.max(0, stretch - 1) / (MOST_STRETCH - 1));
+    int addedMillis = Math.max(0, unitMillis() - HUB_BEAT_MILLIS);
+    return MOST_SLACK_MILLIS * addedMillis / (HUB_BEAT_MILLIS * (MOST_STRETCH - 1));
   }
 
   /** Hears how long an entry of neighbours' messages took, until its results were let go. */
-  void committed(long tookMillis) {
+  void committed(long tookMillis, long distanceMillis, int unitsABeat) {
+    commitMillis = towards(tookMillis, commitMillis);
+    commitMillisAUnit = towards((double) (tookMillis - distanceMillis) / unitsABeat, commitMillisAUnit);
+  }
+
+  /** Such steps come to rest where the timely share of the samples lie below. */
+  private double towards(double sample, double estimate) {
     double step = unitMillis() / ENTRIES_A_HUB_BEAT_OF_CHANGE;
-    commitMillis += tookMillis > commitMillis ? step * TIMELY_SHARE : step * (TIMELY_SHARE - 1);
+    return estimate + step * (sample > estimate ? TIMELY_SHARE : TIMELY_SHARE - 1);
   }
 
   /** How long after a beat most of its entries have been let go. */

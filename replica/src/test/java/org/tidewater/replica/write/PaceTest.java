@@ -145,6 +145,19 @@ class PaceTest {
     assertThat(hub.dueMillis(0, 1, 2_400)).isEqualTo(2_400 + hubMillis);
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, 0, 12", "80, 0, 40", "80, 70, 12", "900, 0, 80"})
+  void aSharedBeatIsAtLeastHalfOfACommitApartFromItsDistance(
+      int commitMillis, int distanceMillis, int beatMillis) {
+    Tempo host = new Tempo(() -> 0);
+    Pace timed = new Pace(Pace.Place.SHARED_LEAF, 3, () -> distanceMillis, host);
+    for (int entry = 0; entry < 1_000; entry++) {
+      timed.committed(commitMillis);
+    }
+
+    assertThat(busyLeaf(host).dueMillis(0, 1, 2_400)).isEqualTo(2_400 + beatMillis);
+  }
+
   @Test
   void aHeartbeatWaitsOnlyForAPartOfALongBeat() {
     Pace pace = busyLeaf(new Tempo(() -> 100));
@@ -182,7 +195,7 @@ class PaceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"79, 0", "85, 62", "100, 150"})
+  @CsvSource({"79, 0", "85, 60", "100, 150"})
   void onlyAHostOnAFullMachineWaitsLongerForAnswers(int fullPercent, int slackMillis) {
     Tempo host = new Tempo(() -> fullPercent);
     var _ = busyLeaf(host);
