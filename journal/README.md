@@ -42,6 +42,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Waking cold](waking-cold.md) | How do 2,001 processes carry 5,000 trades a second on fewer cores? |
 | [Syncing beside the loop](syncing-beside-the-loop.md) | Why did long bursts stall after a minute, and what may a host do while its disk works? |
 | [Pacing commits](pacing-commits.md) | How often should a busy ledger commit, and what should an idle one cost? |
+| [Packing a full machine](packing-a-full-machine.md) | How many loops and processes should `bench` run on 32 cores? |
 | [Beats that follow the load](tempo.md) | How can one machine be both quick when calm and cheap when full? |
 | [Rejoining](rejoining.md) | How does a replica come back with a disk that may be old? |
 | [Restoring](restoring.md) | How does a ledger know that all its replicas have gone back in time, and whose word counts? |

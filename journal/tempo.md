@@ -1,6 +1,6 @@
 # Beats that follow the load
 
-**Decision: one controller for each host sets its beats, its tick and its bookmarks, from how full its processors are.**
+**Decision: one controller for each host sets its beats, its tick and its bookmarks, from how full its processors are and how long its commits take.**
 
 ## The problem
 
@@ -40,6 +40,33 @@ A leader with a host to itself and near followers keeps its fixed beat. Its mach
 | 2 | 1.56; 1.37 | 470; 457 |
 
 Short beats filled those cores and then made the wait longer, which is why they must follow the load. A stretch of 3 was dropped on paper: by the slope above, its p99 would be near a second with no queue at all.
+
+## On the whole machine
+
+`full` by name at 5,000 a second, on 32 idle cores with 54 loops. The stretch was forced for 10 s at a time in one run, and each cell has two periods of 5 s.
+
+| Stretch | p50, ms | Nodes' cores |
+|---|---|---|
+| 1, with the old bookmark | 288; 285 | 14; 13 |
+| 1 | **243; 236** | 14; 13 |
+| 0.5 | 272; 274 | 17; 16 |
+| 0.3 | 324; 298 | 17; 17 |
+| By the processors' load | 247; 266 | 17; 17 |
+
+The bookmark gained 45 ms. **We had expected short beats to give 100 ms, and they made the wait longer, with half of the cores idle.** So that aim is missed.
+
+A later run timed each stage of a commit. Its host took back a third of the cores, so only its last periods are near calm. Times are means in ms, from the proposal until the results leave.
+
+| Stretch | A log's sync | Roots | Hubs | Institutions |
+|---|---|---|---|---|
+| 0.5 | 6.5 | 23 | 42 | 64 |
+| 0.3, with syncs turned off for the trial | 0.1 | 4 | 13 | 29 |
+
+Those two periods also differed in stolen time. But all the logs share one virtual disk with one queue, which then took 14,000 writes a second.
+Alone, a sync of 8 KB takes 1.1 ms on such a disk, and 3.1 ms beside 31 others. Its file system has no journal, so nearly every sync also writes the file's times, and makes three requests in a row.
+Fourteen commits of even 7 ms leave nothing for the beats. Each replica with a disk of its own would not have this limit.
+
+**So a shared beat is now at least half of the host's usual commit,** apart from the distance to its followers. That covers a crowded disk and the collector's pauses, which the processors' load does not show. It was not timed on the whole machine.
 
 ## The other pacers
 

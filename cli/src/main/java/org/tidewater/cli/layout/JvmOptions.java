@@ -65,7 +65,11 @@ public final class JvmOptions {
 
   private static final long MAX_TOUCHED_MIB = 3_072;
   private static final long MAX_INITIAL_MIB = 4_096;
+  private static final long INITIAL_MIB_A_LOOP = 768;
+
+  /** Twice as many for a process that has more loops than this, since all stand still meanwhile. */
   private static final int MAX_COLLECTORS = 8;
+
   private static final Path HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage");
 
   private final Machine machine;
@@ -155,7 +159,7 @@ public final class JvmOptions {
     List<String> options =
         with(
             "-XX:+UseG1GC",
-            collectors(),
+            collectors(process),
             "-Xmx" + heapMib(process) + "m",
             "-XX:MaxGCPauseMillis=50",
             "-XX:GCTimeRatio=49",
@@ -192,14 +196,14 @@ public final class JvmOptions {
    * generation until it copies the trades in flight over and over, so here its size is fixed.
    */
   public List<String> packed(ProcessPlan process) {
-    long initialMib = Math.min(MAX_INITIAL_MIB, heapMib(process) * 3 / 5);
+    long initialMib = Math.min(Math.max(MAX_INITIAL_MIB, INITIAL_MIB_A_LOOP * process.loops().size()), heapMib(process) * 3 / 5);
     List<String> options =
         with(
             "-XX:+UseG1GC",
-            collectors(),
+            collectors(process),
             "-Xms" + initialMib + "m",
             "-Xmx" + heapMib(process) + "m",
-            "-Xmn" + Math.min(initialMib / 2, YOUNG_MIB_A_COLLECTOR * collectorCount()) + "m",
+            "-Xmn" + Math.min(initialMib / 2, YOUNG_MIB_A_COLLECTOR * collectorCount(process)) + "m",
             "-XX:MaxTenuringThreshold=1",
             // G1 would answer long pauses with gigabytes more heap. That cannot shorten them here,
             // and its first touch, within a pause, outlasts a follower's patience.
@@ -227,12 +231,12 @@ public final class JvmOptions {
     return weight.applyAsDouble(process) / totalWeight;
   }
 
-  private String collectors() {
-    return "-XX:ParallelGCThreads=" + collectorCount();
+  private String collectors(ProcessPlan process) {
+    return "-XX:ParallelGCThreads=" + collectorCount(process);
   }
 
-  private int collectorCount() {
-    return Math.min(MAX_COLLECTORS, machine.cores());
+  private int collectorCount(ProcessPlan process) {
+    return Math.min(process.loops().size() > MAX_COLLECTORS ? 2 * MAX_COLLECTORS : MAX_COLLECTORS, machine.cores());
   }
 
   private static long usableMib(Machine machine) {

@@ -19,11 +19,11 @@ public record Packing(List<Operator> operators, int replicas) {
   /** With fewer loops than this, two that held only a root would starve the rest. */
   private static final int LOOPS_FOR_LONE_ROOTS = 5;
 
-  /** More would share more compiled code, but make one kill take down more of the network. */
-  private static final int LOOPS_A_PROCESS = 8;
+  /** Each process compiles the same code again, but a kill of a larger one takes down more. */
+  private static final int LOOPS_A_PROCESS = 16;
 
   /** What a loop of followers takes of a core, beside a loop of leaders that has a whole one. */
-  private static final double FOLLOWER_CORES = 0.4;
+  private static final double FOLLOWER_CORES = 0.57;
 
   /**
    * Packets grow with the square of the loops, so past this many, followers get whole cores too.
