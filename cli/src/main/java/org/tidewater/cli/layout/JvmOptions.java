@@ -196,14 +196,19 @@ public final class JvmOptions {
    * generation until it copies the trades in flight over and over, so here its size is fixed.
    */
   public List<String> packed(ProcessPlan process) {
-    long initialMib = Math.min(Math.max(MAX_INITIAL_MIB, INITIAL_MIB_A_LOOP * process.loops().size()), heapMib(process) * 3 / 5);
+    long initialMib =
+        Math.min(
+            Math.max(MAX_INITIAL_MIB, INITIAL_MIB_A_LOOP * process.loops().size()),
+            heapMib(process) * 3 / 5);
     List<String> options =
         with(
             "-XX:+UseG1GC",
             collectors(process),
             "-Xms" + initialMib + "m",
             "-Xmx" + heapMib(process) + "m",
-            "-Xmn" + Math.min(initialMib / 2, YOUNG_MIB_A_COLLECTOR * collectorCount(process)) + "m",
+            "-Xmn"
+                + Math.min(initialMib / 2, YOUNG_MIB_A_COLLECTOR * collectorCount(process))
+                + "m",
             "-XX:MaxTenuringThreshold=1",
             // G1 would answer long pauses with gigabytes more heap. That cannot shorten them here,
             // and its first touch, within a pause, outlasts a follower's patience.
@@ -236,7 +241,9 @@ public final class JvmOptions {
   }
 
   private int collectorCount(ProcessPlan process) {
-    return Math.min(process.loops().size() > MAX_COLLECTORS ? 2 * MAX_COLLECTORS : MAX_COLLECTORS, machine.cores());
+    return Math.min(
+        process.loops().size() > MAX_COLLECTORS ? 2 * MAX_COLLECTORS : MAX_COLLECTORS,
+        machine.cores());
   }
 
   private static long usableMib(Machine machine) {

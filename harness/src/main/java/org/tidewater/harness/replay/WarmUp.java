@@ -171,7 +171,9 @@ public final class WarmUp {
     boolean doomed = atMillis < ROUND_MILLIS / 2 && random.nextInt(ONE_FAILS_IN) == 0;
     int cause = doomed ? random.nextInt(3) : -1;
     int lagMillis =
-        doomed ? 0 : Math.clamp(model.buyerAtMillis() - model.sellerAtMillis(), 0, MOST_BUYER_LAG_MILLIS);
+        doomed
+            ? 0
+            : Math.clamp(model.buyerAtMillis() - model.sellerAtMillis(), 0, MOST_BUYER_LAG_MILLIS);
     return new Trade(
         "warm-up-" + ++drawn,
         atMillis,

@@ -165,7 +165,10 @@ public final class Pace {
   /** Hears that the results of an entry of messages were let go, so long after it was proposed. */
   public void committed(long tookMillis) {
     if (place.isShared()) {
-      host.committed(tookMillis, Math.min(tookMillis, distanceMillis.getAsLong()), place.beatMillis / Tempo.HUB_BEAT_MILLIS);
+      host.committed(
+          tookMillis,
+          Math.min(tookMillis, distanceMillis.getAsLong()),
+          place.beatMillis / Tempo.HUB_BEAT_MILLIS);
     }
   }
 

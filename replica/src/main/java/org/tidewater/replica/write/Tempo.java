@@ -4,8 +4,8 @@ import java.util.function.IntSupplier;
 
 /**
  * The one controller of a host's beats. They are short while its machine has room, and long when
- * its processors are full or its commits are slow, since fewer and fuller entries cost less. Nothing
- * here bears on safety. See journal/tempo.md.
+ * its processors are full or its commits are slow, since fewer and fuller entries cost less.
+ * Nothing here bears on safety. See journal/tempo.md.
  *
  * <p>A small ledger never uses up its own beats, and each entry between beats costs its host a sync
  * and a packet for every follower, keeper and neighbour. So once a host's leaders together make
@@ -44,7 +44,9 @@ public final class Tempo {
 
   private static final double ENTRIES_A_HUB_BEAT_OF_CHANGE = 50;
 
-  /** A beat that is shorter than this part of a commit saves little waiting, and crowds the disk. */
+  /**
+   * A beat that is shorter than this part of a commit saves little waiting, and crowds the disk.
+   */
   private static final double LEAST_PART_OF_A_COMMIT = 0.5;
 
   private final IntSupplier fullPercent;
@@ -111,7 +113,8 @@ public final class Tempo {
   /** Hears how long an entry of neighbours' messages took, until its results were let go. */
   void committed(long tookMillis, long distanceMillis, int unitsABeat) {
     commitMillis = towards(tookMillis, commitMillis);
-    commitMillisAUnit = towards((double) (tookMillis - distanceMillis) / unitsABeat, commitMillisAUnit);
+    commitMillisAUnit =
+        towards((double) (tookMillis - distanceMillis) / unitsABeat, commitMillisAUnit);
   }
 
   /** Such steps come to rest where the timely share of the samples lie below. */
