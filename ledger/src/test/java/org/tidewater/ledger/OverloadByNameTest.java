@@ -59,6 +59,18 @@ class OverloadByNameTest {
     assertNoneIsLostOrLate(model);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void filesForALaterDayHoldUpNoTradeOfToday(boolean hasIds) {
+    LoadModel model = new LoadModel(2, Bottleneck.ALL_PROCESSORS, 50_000, 60).byName(hasIds);
+    model.buyersWhoRoundUp = hasIds ? 100 : 0;
+    model.addDate(20_000, 1, 2 * 86_400_000).forEach(model.trades::remove);
+    model.offerTo("i1", 4, 30_000);
+
+    assertNoneIsLostOrLate(model);
+    assertThat(model.trades).allMatch(Trade::isSettled);
+  }
+
   @Test
   void aColdStartAtEightTimesWhatItFirstCarries() {
     assertNoneIsLostOrLate(startCold(10));

@@ -425,6 +425,11 @@ final class Listing extends Row {
     set(DENIES, true);
   }
 
+  /** Its own deadline, or 0 if it only answers a stray note. */
+  long dueMillis() {
+    return get(DEADLINE);
+  }
+
   @Nullable Owed firstOwed() {
     return is(OWED) ? NOTES[Long.numberOfTrailingZeros(get(OWED))] : null;
   }

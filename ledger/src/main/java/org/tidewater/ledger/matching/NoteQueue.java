@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.matching.Listing.State;
 import org.tidewater.protocol.value.Deadline;
 
-/** The listings that owe notes, in the order in which each pair's go. */
+/** The listings that owe notes. In each lane of a pair, the nearest deadline goes first. */
 final class NoteQueue {
   /** A limit or a backlog in one lane holds up none before it. */
   enum Lane {
@@ -31,7 +31,10 @@ final class NoteQueue {
     }
   }
 
-  /** Tickets are counted by their deadlines, in spans of this length. */
+  /** A note passes one of an earlier lane only if it is so much more pressing. */
+  static final long LEAD_MILLIS = 60_000;
+
+  /** Notes are counted by their deadlines, in spans of this length. */
   private static final long SPAN_MILLIS = 4_000;
 
   private static final int MOST_SPANS_COUNTED = 64;
@@ -44,13 +47,12 @@ final class NoteQueue {
             .thenComparingLong(Place::number);
 
     static Place of(Listing listing) {
-      return listing.state() == State.OPEN || listing.hasEndedUnmatched()
-          ? new Place(
-              listing.pair(),
-              Lane.ofOffer(listing),
-              listing.deadline().epochMillis(),
-              listing.number())
-          : new Place(listing.pair(), Lane.ANSWERS, 0, listing.number());
+      boolean offers = listing.state() == State.OPEN || listing.hasEndedUnmatched();
+      return new Place(
+          listing.pair(),
+          offers ? Lane.ofOffer(listing) : Lane.ANSWERS,
+          listing.dueMillis(),
+          listing.number());
     }
 
     Place span() {
@@ -86,10 +88,13 @@ final class NoteQueue {
 
   /** About how many would go before a ticket with this deadline. */
   long countBefore(int pair, Deadline deadline) {
+    return count(pair, Lane.ANSWERS, deadline.epochMillis() + LEAD_MILLIS)
+        + count(pair, Lane.TICKETS, deadline.epochMillis());
+  }
+
+  private long count(int pair, Lane lane, long throughMillis) {
     return counts
-        .subMap(
-            new Place(pair, Lane.ANSWERS, 0, 0), true,
-            new Place(pair, Lane.TICKETS, deadline.epochMillis(), 0), true)
+        .subMap(new Place(pair, lane, 0, 0), true, new Place(pair, lane, throughMillis, 0), true)
         .values()
         .stream()
         .limit(MOST_SPANS_COUNTED)

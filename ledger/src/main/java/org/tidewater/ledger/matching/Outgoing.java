@@ -22,9 +22,6 @@ final class Outgoing {
   /** More than a counterparty keeps, so that it always sees the offers that it has a use for. */
   private static final int MOST_OFFERS = 3 * Matching.MOST_ALLEGEMENTS / 2;
 
-  /** Advice passes a ticket only if it is so much more pressing. */
-  private static final long ADVICE_LEAD_MILLIS = 60_000;
-
   /** Longer than any backlog of withdrawals takes. */
   private static final long PRESSING_MILLIS = 600_000;
 
@@ -135,10 +132,17 @@ final class Outgoing {
   }
 
   private @Nullable Listing next(int pair) {
-    Listing answer = owing.first(pair, Lane.ANSWERS);
-    if (answer != null) {
-      return answer;
+    return morePressing(owing.first(pair, Lane.ANSWERS), nextUnasked(pair));
+  }
+
+  private static @Nullable Listing morePressing(@Nullable Listing usual, @Nullable Listing other) {
+    if (usual == null || other == null) {
+      return usual != null ? usual : other;
     }
+    return usual.dueMillis() - other.dueMillis() > NoteQueue.LEAD_MILLIS ? other : usual;
+  }
+
+  private @Nullable Listing nextUnasked(int pair) {
     Listing offer = offered.of(pair) < MOST_OFFERS ? nextOffer(pair) : null;
     Listing withdrawn = owing.first(pair, Lane.WITHDRAWALS);
     if (withdrawn == null || (offer != null && passes(offer, withdrawn))) {
@@ -157,11 +161,7 @@ final class Outgoing {
   private @Nullable Listing nextOffer(int pair) {
     Listing ticket = owing.first(pair, Lane.TICKETS);
     Listing advice = mayAdvise(counterparties.get(pair)) ? owing.first(pair, Lane.ADVICE) : null;
-    if (ticket == null || advice == null) {
-      return ticket != null ? ticket : advice;
-    }
-    long leadMillis = ticket.deadline().epochMillis() - advice.deadline().epochMillis();
-    return leadMillis > ADVICE_LEAD_MILLIS ? advice : ticket;
+    return morePressing(ticket, advice);
   }
 
   /** Advice never fills the channel, where answers would wait behind it. */
