@@ -132,7 +132,9 @@ final class Outgoing {
   }
 
   private @Nullable Listing next(int pair) {
-    return morePressing(owing.first(pair, Lane.ANSWERS), nextUnasked(pair));
+    Listing next = morePressing(owing.first(pair, Lane.ANSWERS), nextUnasked(pair));
+    // The channel keeps its order, so what has time leaves it short for what may come.
+    return next == null || isPressing(next) || mayAdvise(counterparties.get(pair)) ? next : null;
   }
 
   private static @Nullable Listing morePressing(@Nullable Listing usual, @Nullable Listing other) {
@@ -154,8 +156,11 @@ final class Outgoing {
 
   /** An offer that has the hash of a withdrawn one has its deadline too, and so never passes it. */
   private boolean passes(Listing offer, Listing withdrawn) {
-    return offer.deadline().epochMillis()
-        < Math.min(withdrawn.deadline().epochMillis(), context.nowMillis() + PRESSING_MILLIS);
+    return offer.dueMillis() < withdrawn.dueMillis() && isPressing(offer);
+  }
+
+  private boolean isPressing(Listing listing) {
+    return listing.dueMillis() < context.nowMillis() + PRESSING_MILLIS;
   }
 
   private @Nullable Listing nextOffer(int pair) {
