@@ -1,5 +1,10 @@
 package org.tidewater.ledger.admission;
 
+import org.tidewater.ledger.admission.RefusalRule.Past;
+import org.tidewater.ledger.admission.RefusalRule.Notes;
+import org.tidewater.ledger.admission.RefusalRule.Meeting;
+import org.tidewater.ledger.admission.RefusalRule.Line;
+import org.tidewater.ledger.admission.RefusalRule.Evidence;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -49,19 +54,6 @@ public final class Pacer {
   /** Parties start in runs, so that a line does not cost a commit for each. */
   private static final long TURN_MILLIS = 20;
 
-  // The thousandths of its time that a new instruction may be expected to take. The rest is in hand
-  // for a network that slows down. By name it is between these, according to its rank.
-  private static final long LEAST_SHARE = 250;
-  private static final long MOST_SHARE = 500;
-
-  /**
-   * A long line lets a burst through. In a lasting overload, the waits of two sides by name add up.
-   */
-  private static final long PERCENT_IF_IT_LASTS = 40;
-
-  /** One that has a ticket has a counterparty waiting, so it is the last to be refused. */
-  private static final long SHARE_WITH_A_TICKET = 600;
-
   private static final long MOST_MARGINS_AT_A_LAST_CALL = 4;
 
   /** In a row, by READY on a deep route. */
@@ -71,9 +63,6 @@ public final class Pacer {
 
   /** Three notes cross the tree, and then an attempt goes by READY. */
   private static final long LAGS_BY_NOTES = 24;
-
-  /** A wait counts so many times over, since a slower network slows notes and attempts alike. */
-  private static final long CAUTION_WITH_NOTES = 4;
 
   /** A spell of lag is expected to go on for so many times its age before the present lag. */
   private static final long SPELLS_TO_COME = 2;
@@ -86,6 +75,7 @@ public final class Pacer {
   private final Places places;
   private final List<Lane> lanes;
   private final Ranks ranks = new Ranks();
+  private final RefusalRule rule;
   private final NoteWaits noteWaits;
   private long advancedMillis;
 
@@ -97,6 +87,7 @@ public final class Pacer {
     this.noteWaits = noteWaits;
     this.table = table;
     this.lag = lag;
+    rule = new RefusalRule(context.ladder());
     places = new Places(table);
     lanes =
         Stream.of(Route.values())
@@ -143,51 +134,64 @@ public final class Pacer {
     return lane.window().hasQueue(nowMillis) || lane.window().isQueue(ahead.queuedMillis());
   }
 
-  /** Whether a new instruction would be done in good time. */
+  /** Whether a new instruction would be done in good time, by the {@link RefusalRule}. */
   public boolean admits(Order.Settle order, Ahead ahead, long nowMillis) {
     Lane lane = lane(routeOf(order));
-    ByName byName = order.byName();
-    boolean needsNotes = byName != null && byName.commonId() == null;
-    if (!(byName != null || isOn(lane, ahead, nowMillis))
+    Meeting meeting = meetingOf(order);
+    Past past = pastOf(lane, nowMillis);
+    if ((meeting != Meeting.NOTES && past == Past.CALM && !isOn(lane, ahead, nowMillis))
         || !mayRefuse(order, context.rulebook().calendar(), nowMillis)) {
       return true;
     }
     long leftMillis = context.headroom().expiryMillis(order.scope(), order.deadline()) - nowMillis;
-    if (leftMillis <= 0) {
-      // The ledger will say that it is too late, which a client that is in doubt needs to hear.
-      return true;
-    } else if (needsNotes && leftMillis < millisByNotes(lane, order, nowMillis)) {
-      return false;
-    } else if (byName != null
-        && lane.window().calmMillis() < Spell.LONGEST_WAKE_MILLIS
-        && leftMillis < context.ladder().shortestAttemptMillis()) {
-      // It may be a last retry, whose counterparty has turned to notes. A light ledger has no wake.
-      return false;
-    } else if (mayHaveRefused(lane, nowMillis)
-        && leftMillis < millisInACrowd(order, context.ladder())) {
-      // The refused come back together, and bring the queue back. By name they may need notes too.
-      return false;
-    } else if (leftMillis < millisOfOthers(lane, nowMillis)) {
-      return false;
-    } else if (!isQueueing(lane, ahead, nowMillis)
-        && !(needsNotes && (isFillingUp(lane) || mayHaveRefused(lane, nowMillis)))) {
-      return true;
-    } else if (order.ticket() == null && leftMillis < millisOnTheWay(lane, nowMillis)) {
-      return false;
-    }
-    long dueMillis = dueMillis(nowMillis, order.deadline(), order.holdsSecret());
-    long before = ahead.trades() + lane.line().countBefore(dueMillis);
-    boolean isFirst =
-        before == 0 && (order.byName() == null || !lane.window().isAfterOverload(nowMillis));
-    boolean lasts = byName != null && lane.window().hasLongBeenOverloaded(nowMillis);
-    long takesMillis = isFirst ? 0 : lane.window().millisBehind(before);
-    return (needsNotes ? CAUTION_WITH_NOTES : 1) * takesMillis * 1_000
-        < leftMillis * shareOf(order) * (lasts ? PERCENT_IF_IT_LASTS : 100) / 100;
+    boolean meetsALine =
+        isQueueing(lane, ahead, nowMillis)
+            || (meeting == Meeting.NOTES && (isFillingUp(lane) || past == Past.REFUSALS));
+    Evidence evidence =
+        new Evidence(
+            meeting,
+            past,
+            Math.max(
+                millisOfOthers(lane, nowMillis),
+                meetsALine && order.ticket() == null ? millisOnTheWay(lane, nowMillis) : 0),
+            meeting == Meeting.NOTES ? notesOf(order, lane, nowMillis) : Notes.NONE,
+            meetsALine ? lineOf(order, lane, ahead, nowMillis) : Line.NONE);
+    // The ledger will say that it is too late, which a client that is in doubt needs to hear.
+    return leftMillis <= 0 || leftMillis >= rule.neededMillis(evidence);
   }
 
-  /** The least time that an instruction needs once others have been refused. */
-  public static long millisInACrowd(Order.Settle order, Ladder ladder) {
-    return (order.byName() == null ? 2 : 3) * ladder.longestAttemptMillis() / 4;
+  private static Meeting meetingOf(Order.Settle order) {
+    ByName byName = order.byName();
+    if (byName != null) {
+      return byName.commonId() == null ? Meeting.NOTES : Meeting.GUESSES;
+    }
+    return order.kind() != Kind.TRADE || order.ticket() != null ? Meeting.TAKES : Meeting.ISSUES;
+  }
+
+  private static Past pastOf(Lane lane, long nowMillis) {
+    if (mayHaveRefused(lane, nowMillis)) {
+      return Past.REFUSALS;
+    }
+    return lane.window().calmMillis() < Spell.LONGEST_WAKE_MILLIS ? Past.QUEUE : Past.CALM;
+  }
+
+  private Notes notesOf(Order.Settle order, Lane lane, long nowMillis) {
+    return new Notes(
+        millisOfLags(lane, nowMillis),
+        noteWaits.millis(order, nowMillis),
+        lane.window().calmMillis() >= context.ladder().longestAttemptMillis());
+  }
+
+  private Line lineOf(Order.Settle order, Lane lane, Ahead ahead, long nowMillis) {
+    boolean isByName = order.byName() != null;
+    long dueMillis = dueMillis(nowMillis, order.deadline(), order.holdsSecret());
+    long before = ahead.trades() + lane.line().countBefore(dueMillis);
+    boolean isFirst = before == 0 && !(isByName && lane.window().isAfterOverload(nowMillis));
+    long rank = isByName && order.kind() == Kind.TRADE ? Ranks.of(order) : 0;
+    return new Line(
+        isFirst ? 0 : lane.window().millisBehind(before),
+        ranks.maySettle(rank) ? rank : Ranks.LIMIT,
+        lane.window().hasLongBeenOverloaded(nowMillis));
   }
 
   /** The log has refused it. One that only the wake kept out must not prolong the wake. */
@@ -195,23 +199,9 @@ public final class Pacer {
     long expiryMillis = context.headroom().expiryMillis(order.scope(), order.latestDeadline());
     Lane lane = lane(routeOf(order));
     if (lane.window().isBusy()
-        && expiryMillis - context.nowMillis() >= millisInACrowd(order, context.ladder())) {
+        && expiryMillis - context.nowMillis() >= rule.reserveAfterRefusalsMillis(order.byName() != null)) {
       lane.spell().putOff(expiryMillis, context.nowMillis());
     }
-  }
-
-  /** With less time than this, an instruction would probably expire before it had settled. */
-  private long millisByNotes(Lane lane, Order.Settle order, long nowMillis) {
-    Ladder ladder = context.ladder();
-    long waitMillis = noteWaits.millis(order, nowMillis);
-    if (waitMillis == 0 && lane.window().calmMillis() >= ladder.longestAttemptMillis()) {
-      return ladder.shortestAttemptMillis() / 2;
-    }
-    return (waitMillis > ladder.hopMillis()
-            ? ladder.longestAttemptMillis() / 3
-            : ladder.shortestAttemptMillis())
-        + CAUTION_WITH_NOTES * waitMillis
-        + Math.min(millisOfLags(lane, nowMillis), 2 * ladder.longestAttemptMillis());
   }
 
   /**
@@ -249,16 +239,6 @@ public final class Pacer {
     return Math.min(
         lane.window().millisOnTheWay(nowMillis, lag.queueMillis(lane.route())),
         context.ladder().longestAttemptMillis() / 2);
-  }
-
-  private long shareOf(Order.Settle order) {
-    if (order.kind() != Kind.TRADE || order.ticket() != null) {
-      return SHARE_WITH_A_TICKET;
-    } else if (order.byName() == null) {
-      return MOST_SHARE;
-    }
-    long rank = Ranks.of(order);
-    return ranks.maySettle(rank) ? MOST_SHARE - (MOST_SHARE - LEAST_SHARE) * rank / Ranks.LIMIT : 0;
   }
 
   /** Halfway to its expiry. A seller is a little sooner, so as to be there for its buyer's bid. */

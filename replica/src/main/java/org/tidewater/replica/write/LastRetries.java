@@ -2,7 +2,7 @@ package org.tidewater.replica.write;
 
 import java.util.BitSet;
 import java.util.Objects;
-import org.tidewater.ledger.admission.Pacer;
+import org.tidewater.ledger.admission.RefusalRule;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.protocol.ladder.Ladder;
@@ -44,7 +44,7 @@ final class LastRetries {
 
   private static boolean hasTimeToSpare(Command.Instruct trade, Ladder ladder, long nowMillis) {
     return leftMillis(trade, ladder, nowMillis)
-        >= Pacer.millisInACrowd((Order.Settle) trade.order(), ladder);
+        >= new RefusalRule(ladder).reserveAfterRefusalsMillis(((Order.Settle) trade.order()).byName() != null);
   }
 
   private static long leftMillis(Command.Instruct trade, Ladder ladder, long nowMillis) {
