@@ -93,6 +93,11 @@ final class ClientCalls {
 
   private final class OwnGroup implements OverloadFilter.Group {
     @Override
+    public long nowMillis() {
+      return loop.nowMillis();
+    }
+
+    @Override
     public LedgerReader books() {
       return member.ledger();
     }

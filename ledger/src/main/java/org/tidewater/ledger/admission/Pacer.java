@@ -1,5 +1,6 @@
 package org.tidewater.ledger.admission;
 
+import org.tidewater.ledger.instruction.Phase;
 import org.tidewater.ledger.admission.RefusalRule.Past;
 import org.tidewater.ledger.admission.RefusalRule.Notes;
 import org.tidewater.ledger.admission.RefusalRule.Meeting;
@@ -38,9 +39,18 @@ public final class Pacer {
    *
    * @param trades how many of the requests that wait there are {@link #paces paced}
    * @param queuedMillis how long the oldest has waited, if so many wait that they are the cause
+   * @param hostMillis how long a new one is expected to wait for its host
    */
-  public record Ahead(int trades, long queuedMillis) {
+  public record Ahead(int trades, long queuedMillis, long hostMillis) {
     public static final Ahead NOTHING = new Ahead(0, 0);
+
+    public Ahead(int trades, long queuedMillis) {
+      this(trades, queuedMillis, 0);
+    }
+
+    public Ahead withOneMore() {
+      return new Ahead(trades + 1, queuedMillis, hostMillis);
+    }
   }
 
   /** How long an order's first note would wait for its pair's channel. */
@@ -63,6 +73,9 @@ public final class Pacer {
 
   /** Three notes cross the tree, and then an attempt goes by READY. */
   private static final long LAGS_BY_NOTES = 24;
+
+  /** A lag is a round trip. */
+  private static final long COMMITS_BY_NOTES = 2 * LAGS_BY_NOTES;
 
   /** A spell of lag is expected to go on for so many times its age before the present lag. */
   private static final long SPELLS_TO_COME = 2;
@@ -131,7 +144,7 @@ public final class Pacer {
   }
 
   private static boolean isQueueing(Lane lane, Ahead ahead, long nowMillis) {
-    return lane.window().hasQueue(nowMillis) || lane.window().isQueue(ahead.queuedMillis());
+    return lane.window().hasQueue(nowMillis) || lane.window().isQueue(ahead.queuedMillis()) || ahead.hostMillis() > RefusalRule.LEAST_HOST_MILLIS;
   }
 
   /** Whether a new instruction would be done in good time, by the {@link RefusalRule}. */
@@ -190,6 +203,7 @@ public final class Pacer {
     long rank = isByName && order.kind() == Kind.TRADE ? Ranks.of(order) : 0;
     return new Line(
         isFirst ? 0 : lane.window().millisBehind(before),
+        ahead.hostMillis(),
         ranks.maySettle(rank) ? rank : Ranks.LIMIT,
         lane.window().hasLongBeenOverloaded(nowMillis));
   }
@@ -411,10 +425,11 @@ public final class Pacer {
   private boolean isLastCall(Lane lane) {
     Ladder ladder = context.ladder();
     InstructionRow first = table.at(lane.line().first());
+    long commits = first.phase() == Phase.UNMATCHED ? COMMITS_BY_NOTES : COMMITS_A_TRADE;
     long commitMillis = lane.spell().commitMillis();
     long leftMillis =
         context.headroom().expiryMillis(first.scope(), first.deadline()) - context.nowMillis();
-    return leftMillis < Math.max(ladder.longestAttemptMillis() / 3, COMMITS_A_TRADE * commitMillis)
+    return leftMillis < Math.max(ladder.longestAttemptMillis() / 3, commits * commitMillis)
         && lag.queueMillis(lane.route()) - commitMillis
             < MOST_MARGINS_AT_A_LAST_CALL * ladder.hopMillis();
   }

@@ -40,11 +40,12 @@ public record RefusalRule(Ladder ladder) {
 
   /**
    * @param millis until it would be done, at the rate at which others have settled
+   * @param hostMillis as in {@link Pacer.Ahead}
    * @param rank as {@link Ranks#of}, or {@link Ranks#LIMIT} if its counterparty is refusing such
    * @param hasLasted whether the overload has outlasted any burst
    */
-  record Line(long millis, long rank, boolean hasLasted) {
-    static final Line NONE = new Line(0, 0, false);
+  record Line(long millis, long hostMillis, long rank, boolean hasLasted) {
+    static final Line NONE = new Line(0, 0, 0, false);
   }
 
   /** {@code attemptMillis} is how long an attempt is expected to take, if longer than usual. */
@@ -61,6 +62,11 @@ public record RefusalRule(Ladder ladder) {
 
   /** A wait counts so many times over, since a slower network slows notes and attempts alike. */
   private static final long CAUTION_WITH_NOTES = 4;
+
+  // A host gives up a whole batch that has waited 2 s for it, whatever its ranks. So a side by name
+  // is put off sooner, after a wait between these.
+  static final long LEAST_HOST_MILLIS = 800;
+  private static final long MOST_HOST_MILLIS = 1_800;
 
   long neededMillis(Evidence side) {
     return Math.max(
@@ -101,7 +107,8 @@ public record RefusalRule(Ladder ladder) {
   }
 
   private static long lineMillis(Meeting meeting, Line line) {
-    if (line.rank() == Ranks.LIMIT) {
+    long mostHostMillis = MOST_HOST_MILLIS - (MOST_HOST_MILLIS - LEAST_HOST_MILLIS) * line.rank() / Ranks.LIMIT;
+    if (line.rank() == Ranks.LIMIT || (meeting.isByName() && line.hostMillis() > mostHostMillis)) {
       return Long.MAX_VALUE;
     }
     long share =

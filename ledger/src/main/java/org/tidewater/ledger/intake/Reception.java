@@ -253,7 +253,7 @@ public final class Reception implements Clerk {
         Command.Instruct sale = (Command.Instruct) Access.unsigned(requests.get(place));
         Order.Settle timed = days.timed((Order.Settle) sale.order(), nowMillis);
         if (pacer.admits(timed, ahead, nowMillis)) {
-          ahead = new Pacer.Ahead(ahead.trades() + 1, ahead.queuedMillis());
+          ahead = ahead.withOneMore();
         } else if (lookUpBriefly(sale.client(), sale.reference()) == null) {
           places.set(place);
         }

@@ -29,6 +29,8 @@ public final class OverloadFilter {
   public interface Group {
     LedgerReader books();
 
+    long nowMillis();
+
     void log(
         List<? extends Command.Request> requests,
         BooleanSupplier awaited,
@@ -46,6 +48,8 @@ public final class OverloadFilter {
   /** The books know nothing of these, so by the books alone each batch would get the same room. */
   private int tradesAhead;
 
+  private final HostWait hostWait = new HostWait();
+
   public OverloadFilter(Group group) {
     this.group = group;
   }
@@ -57,7 +61,7 @@ public final class OverloadFilter {
       List<? extends Command.Request> requests,
       BooleanSupplier awaited,
       Consumer<Answer<List<Result>>> done) {
-    Pacer.Ahead ahead = new Pacer.Ahead(tradesAhead, queuedMillis);
+    Pacer.Ahead ahead = new Pacer.Ahead(tradesAhead, queuedMillis, hostWait.millis(tradesAhead));
     split(
         screen(requests, wallMillis, ahead),
         requests,
@@ -71,11 +75,16 @@ public final class OverloadFilter {
           int trades =
               (int) rest.stream().filter(one -> group.books().paces(one, wallMillis)).count();
           tradesAhead += trades;
+          int place = tradesAhead;
+          long sentMillis = group.nowMillis();
           group.log(
               rest,
               awaited,
               answer -> {
                 tradesAhead -= trades;
+                if (trades > 0) {
+                  hostWait.note(place, group.nowMillis() - sentMillis);
+                }
                 answered.accept(answer);
               });
         });

@@ -17,8 +17,16 @@ import java.util.Set;
  * Nothing here bears on safety. See journal/one-budget-of-work.md.
  */
 public final class WorkBudget {
-  /** The budget is what the host has lately got through in this much of its own time. */
+  /** The least budget is what the host has lately got through in this much of its own time. */
   private static final int WORK_MILLIS = 100;
+
+  /**
+   * The budget is as much work as confirming takes time, or the host would stand idle meanwhile.
+   * But all of it must fit well within its followers' patience in a flood.
+   */
+  private static final int MOST_WORK_MILLIS = 300;
+
+  private static final int SMOOTHING = 16;
 
   private static final int LEAST_INPUTS = 1_000;
   private static final int FIRST_INPUTS = 4_000;
@@ -31,7 +39,7 @@ public final class WorkBudget {
 
   private static final long NO_PLACE = Long.MAX_VALUE;
 
-  private record Proposed(long index, long messages, long requests) {}
+  private record Proposed(long index, long messages, long requests, long atMillis) {}
 
   private final Set<Share> busy = new LinkedHashSet<>();
   private final Queue<Share> line = new PriorityQueue<>(comparingLong(share -> share.place));
@@ -47,6 +55,9 @@ public final class WorkBudget {
 
   /** How many more requests have been let in by their place than for a long backlog. */
   private long owedToBacklogs;
+
+  /** Times {@link #SMOOTHING}. */
+  private long confirmingMillis;
 
   private long sampleMillis;
   private long sampleInputs;
@@ -91,7 +102,7 @@ public final class WorkBudget {
     return first;
   }
 
-  /** Whether work waits for room, or most of the budget is in use. */
+  /** Whether work waits for room, or most of the least budget is in use. */
   public boolean isStretched() {
     return !line.isEmpty() || behind > 0 || 2 * (messages + requests) > inputs;
   }
@@ -110,7 +121,11 @@ public final class WorkBudget {
   }
 
   private boolean hasRoomBeside(long requestsUnderWay) {
-    return requestsUnderWay < inputs / 4;
+    return requestsUnderWay < mostInputs() / 4;
+  }
+
+  private long mostInputs() {
+    return inputs * Math.max(WORK_MILLIS, confirmingMillis / SMOOTHING) / WORK_MILLIS;
   }
 
   /** One leader's part. */
@@ -141,8 +156,8 @@ public final class WorkBudget {
 
     /** What the others leave, and at least an equal part. It may be negative. */
     public long roomForMessages() {
-      long equalPart = Math.ceilDiv(inputs, Math.max(1, busy.size()));
-      return Math.max(inputs - messages, equalPart - ownMessages);
+      long equalPart = Math.ceilDiv(mostInputs(), Math.max(1, busy.size()));
+      return Math.max(mostInputs() - messages, equalPart - ownMessages);
     }
 
     public void noteWaiting(long messagesWaiting) {
@@ -190,7 +205,7 @@ public final class WorkBudget {
 
     /** Its requests were counted when they were admitted. */
     public void proposed(long index, long ofNeighbours, long ofClients, long nowMillis) {
-      unconfirmed.add(new Proposed(index, ofNeighbours, ofClients));
+      unconfirmed.add(new Proposed(index, ofNeighbours, ofClients, nowMillis));
       add(ofNeighbours, 0, nowMillis);
     }
 
@@ -198,6 +213,8 @@ public final class WorkBudget {
       while (!unconfirmed.isEmpty() && unconfirmed.element().index() <= index) {
         Proposed entry = unconfirmed.remove();
         sampleInputs += entry.messages() + entry.requests();
+        confirmingMillis +=
+            Math.min(nowMillis - entry.atMillis(), MOST_WORK_MILLIS) - confirmingMillis / SMOOTHING;
         movedMillis = nowMillis;
         add(-entry.messages(), -entry.requests(), nowMillis);
       }

@@ -1,5 +1,7 @@
 package org.tidewater.replica.write;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -20,6 +22,24 @@ class WorkBudgetTest {
     assertThat(birch.admits(1_000, 0)).isFalse();
     budget.endTurn(0, 999);
     assertThat(woken).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 1", "200, 2", "5000, 3"})
+  void aHostWhoseEntriesTakeLongToConfirmHasMoreUnderWay(long tookMillis, int batches) {
+    long now = 0;
+    for (int index = 1; index <= 200; index++) {
+      alder.proposed(index, 1, 0, now);
+      now += tookMillis;
+      alder.confirmed(index, now);
+    }
+
+    int admitted = 0;
+    while (birch.admits(1_000, now)) {
+      admitted++;
+    }
+
+    assertThat(admitted).isEqualTo(batches);
   }
 
   @Test
