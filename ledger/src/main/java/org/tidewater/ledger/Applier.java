@@ -17,6 +17,7 @@ import org.tidewater.protocol.message.MessageView;
 final class Applier {
 
   private final Parts parts;
+  private final Lookahead lookahead;
 
   @SuppressWarnings("UnusedVariable") // See Inputs.loaded.
   private long loaded;
@@ -25,12 +26,14 @@ final class Applier {
 
   Applier(Parts parts) {
     this.parts = parts;
+    this.lookahead = new Lookahead(parts, Inputs.STRETCH);
   }
 
   List<Result> applyAll(long timeMillis, List<Command> commands) {
     parts.context.renewErrands();
+    parts.context.memory().measureAnew();
     long visits = parts.book.visits();
-    Inputs inputs = new Inputs(timeMillis, commands, parts);
+    Inputs inputs = new Inputs(timeMillis, commands, parts, lookahead);
     List<Result> results = new ArrayList<>(commands.size());
     int first = 0;
     for (Command command : commands) {
@@ -130,9 +133,12 @@ final class Applier {
     if (position == 0) {
       parts.context.levels().noteFirstUse();
     }
-    for (int i = count - link.accept(delivery.firstPosition(), count); i < count; i++) {
-      parts.context.setMessagePosition(++position);
+    int fresh = link.accept(delivery.firstPosition(), count);
+    if (fresh > 0) {
       parts.rebuild.noteHeard(link);
+    }
+    for (int i = count - fresh; i < count; i++) {
+      parts.context.setMessagePosition(++position);
       MessageView relayed = inputs.relayed(first + i);
       if (relayed != null) {
         parts.trees.receive(link, relayed);

@@ -1,9 +1,5 @@
 package org.tidewater.ledger;
 
-import static org.tidewater.ledger.relay.RecordLookahead.Use.ADD;
-import static org.tidewater.ledger.relay.RecordLookahead.Use.POST;
-import static org.tidewater.ledger.relay.RecordLookahead.Use.READ;
-
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.HoldingLookahead;
@@ -20,9 +16,6 @@ import org.tidewater.ledger.table.Digests;
 import org.tidewater.ledger.trade.PartyLookahead;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageView;
-import org.tidewater.protocol.value.Attempt;
-import org.tidewater.protocol.value.Cutoff;
-import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Tree;
 
@@ -33,39 +26,36 @@ import org.tidewater.protocol.value.Tree;
  * journal/flat-ledger.md.
  */
 final class Lookahead {
-  private final long nowMillis;
+  private final Trees trees;
   private final Context context;
-  private final @Nullable VenueLookahead venue;
+
   private final @Nullable RecordLookahead securities;
   private final @Nullable RecordLookahead cash;
   private final @Nullable PartyLookahead parties;
   private final HoldingLookahead holdings;
   private final Archive archive;
   private final int mostInputs;
+  private long nowMillis;
+  private @Nullable VenueLookahead venue;
 
-  /** The keys of moves. Most entries have none. */
+  /** The keys of moves. Many ledgers have none. */
   private @Nullable Digests moves;
 
   private final @Nullable BoxLookahead boxes;
 
-  Lookahead(long timeMillis, Parts parts, int mostInputs) {
+  Lookahead(Parts parts, int mostInputs) {
+    trees = parts.trees;
     context = parts.context;
     archive = parts.archive;
     this.mostInputs = mostInputs;
-    nowMillis = Math.max(timeMillis, context.nowMillis());
+
     Role role = context.config().role();
     boolean isRoot = role.isRoot();
     // An input names one record in each tree, and at a root both ends of a lock.
     int most = isRoot ? 2 * mostInputs : mostInputs;
     holdings = parts.book.lookahead(most);
     boxes = role.isIn(Tree.CASH) ? null : parts.counterparties.mailbox().lookahead(mostInputs);
-    venue =
-        isRoot
-            ? parts
-                .trees
-                .venue(role.isIn(Tree.CASH) ? Tree.CASH : Tree.SECURITIES)
-                .lookahead(holdings, mostInputs)
-            : null;
+
     securities =
         role.isIn(Tree.SECURITIES) && !isRoot
             ? parts.trees.relay(Tree.SECURITIES).lookahead(holdings, most)
@@ -77,12 +67,24 @@ final class Lookahead {
     parties = role == Role.INSTITUTION ? parts.parties.lookahead(holdings, most) : null;
   }
 
+  /** Before an entry whose stretches have so many inputs. A rebuild may have replaced the venue. */
+  void begin(long timeMillis, int inputs) {
+    nowMillis = Math.max(timeMillis, context.nowMillis());
+    Role role = context.config().role();
+    if (role.isRoot()) {
+      venue =
+          trees
+              .venue(role.isIn(Tree.CASH) ? Tree.CASH : Tree.SECURITIES)
+              .lookahead(holdings, inputs);
+    }
+  }
+
   /** Loads all that has been noted, and sums it. Each paragraph waits only for the one before. */
   long load() {
     long sum = securities == null ? 0 : securities.loadKeys();
     sum += cash == null ? 0 : cash.loadKeys();
     sum += parties == null ? 0 : parties.loadKeys();
-    sum += moves == null ? 0 : archive.touchAll(moves);
+    sum += moves == null || moves.size() == 0 ? 0 : archive.touchAll(moves);
     sum += holdings.loadKeys();
 
     sum += securities == null ? 0 : securities.loadRows();
@@ -134,12 +136,12 @@ final class Lookahead {
     }
     parties.instruction(request, order, hash);
     Split gets = order.gets();
-    if (gets != null) {
-      receiver(gets.asset().tree(), hash, ADD);
+    RecordLookahead receiving = gets == null ? null : in(gets.asset().tree());
+    if (receiving != null) {
+      receiving.ownExpect(hash);
     }
-    if (order.mayBid()) {
-      Cutoff cutoff = context.ladder().bidCutoff(nowMillis, order.deadline());
-      payment(Tree.CASH, new Attempt(hash, cutoff), ADD);
+    if (order.mayBid() && cash != null) {
+      cash.ownLock(hash, context.ladder().bidCutoff(nowMillis, order.deadline()).epochMillis());
     }
   }
 
@@ -148,23 +150,18 @@ final class Lookahead {
       venue.note(sender, message);
     }
     RecordLookahead records = in(message.tree());
-    if (records == null) {
-      return;
+    if (records != null) {
+      records.note(sender, message);
     }
-    HashLock hash = message.hash();
-    switch (message.type()) {
-      case EXPECT -> records.receiver(hash, ADD);
-      case LOCK -> lock(sender, message, records);
-      case READY, LOCKED -> answeredByLock(message, records);
-      case CLAIM, WITHDRAW, GONE, DECLINE -> records.receiver(hash, READ);
-      case SETTLED, REFUNDED -> {
-        if (message.direction() == Direction.OUT) {
-          records.payment(hash, message.cutoffMillis(), POST);
-        } else {
-          records.receiver(hash, POST);
-        }
-      }
+    if (parties != null && securities != null && asksForShares(message)) {
+      securities.ownLock(message.hash(), message.cutoffMillis());
     }
+  }
+
+  /** A seller answers READY and LOCKED, which come down the cash tree, by locking its shares. */
+  private static boolean asksForShares(MessageView message) {
+    return message.tree() == Tree.CASH
+        && (message.type() == MessageView.Type.LOCKED || message.type() == MessageView.Type.READY);
   }
 
   void note(Link sender, Message message) {
@@ -172,33 +169,6 @@ final class Lookahead {
       boxes.note(sender, mail);
     } else if (venue != null) {
       venue.note(message);
-    }
-  }
-
-  private void lock(Link sender, MessageView lock, RecordLookahead records) {
-    records.payment(lock.hash(), lock.cutoffMillis(), ADD);
-    records.omnibus(sender, lock.asset());
-  }
-
-  /** A seller answers READY and LOCKED, which come down the cash tree, by locking its shares. */
-  private void answeredByLock(MessageView message, RecordLookahead records) {
-    records.receiver(message.hash(), READ);
-    if (message.tree() == Tree.CASH && securities != null) {
-      securities.payment(message.hash(), message.cutoffMillis(), ADD);
-    }
-  }
-
-  private void receiver(Tree tree, HashLock hash, RecordLookahead.Use use) {
-    RecordLookahead records = in(tree);
-    if (records != null) {
-      records.receiver(hash, use);
-    }
-  }
-
-  private void payment(Tree tree, Attempt attempt, RecordLookahead.Use use) {
-    RecordLookahead records = in(tree);
-    if (records != null) {
-      records.payment(attempt, use);
     }
   }
 

@@ -99,6 +99,21 @@ class NamesakeTest extends NamedDesks {
     }
   }
 
+  /** A read files guesses at one replica only. */
+  @Test
+  void aReadSeesAGuessThatNothingHasSearchedForAndChangesNothing() {
+    purchase().id("theirs").send();
+    net.pass(6_000);
+    sale().id("ours").send();
+    net.restoreTwin("alpha");
+
+    assertThat(allegements("alpha")).singleElement().matches(Allegement::resemblesOwn);
+
+    assertThat(net.withTwin("alpha").stream().map(Ledger::usedBytes).distinct()).hasSize(1);
+    net.pass(6_000);
+    net.restoreTwin("alpha");
+  }
+
   /** Decoding every guess for each acceptance would allocate megabytes. */
   @Test
   void anAcceptanceDoesNotReadEveryGuess() {

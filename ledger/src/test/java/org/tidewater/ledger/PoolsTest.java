@@ -188,7 +188,7 @@ class PoolsTest extends LostSpanFixture {
     assertThat(send(part("twice", OTHER, 10, 2)))
         .as("a late copy")
         .isInstanceOf(Result.Refused.class);
-    assertThat(beta().waitingParts()).isEmpty();
+    assertThat(beta().waitingParts().get()).isEmpty();
   }
 
   @Test
@@ -209,9 +209,9 @@ class PoolsTest extends LostSpanFixture {
   @Test
   void aPartIsCancelledAloneOnlyUntilItsBlockOpens() {
     send(part("wrong", OTHER, 29, 3));
+    send(new Command.Cancel(CLIENT, new Reference("wrong")));
     send(changed(part("a", THIRD, 6, 3), LostSpanFixture::held));
     assertRefused(new Control.Hold(CLIENT, POOL, false), Refusal.POOL_INCOMPLETE);
-    send(new Command.Cancel(CLIENT, new Reference("wrong")));
     send(part("right", OTHER, 30, 3));
     send(part("c", TestNetwork.MAIN, 4, 3));
     sell();
@@ -241,7 +241,7 @@ class PoolsTest extends LostSpanFixture {
 
     assertThat(outcomes()).containsExactly("pool " + end);
     assertThat(named("a").status()).isEqualTo(end);
-    assertThat(beta().waitingParts()).isEmpty();
+    assertThat(beta().waitingParts().get()).isEmpty();
     net.restoreTwin("beta");
   }
 

@@ -22,6 +22,7 @@ import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.liquidity.Approach;
 import org.tidewater.ledger.liquidity.Claimant;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
+import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.ledger.table.RowLayout;
 import org.tidewater.ledger.table.RowLayout.Field;
 import org.tidewater.ledger.table.Rows;
@@ -74,13 +75,16 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
   private static final Field NUMBER = LAYOUT.word();
   private static final Field NOT_BEFORE = LAYOUT.word();
   private static final Field TIMER = LAYOUT.word();
-  private static final Field PRIORITY_REVISION = LAYOUT.word();
+  private static final Field PRIORITY_REVISION = LAYOUT.sideWord();
   private static final Field INSTRUCTED = LAYOUT.word();
   private static final Field FUNDED = LAYOUT.word();
-  private static final Field REFERENCE_DIGEST = LAYOUT.word();
+  private static final Field REFERENCE_DIGEST = LAYOUT.bits(32);
+  private static final Field CODE = LAYOUT.bits(32);
+  private static final Field EVENT = LAYOUT.sideWord();
   private static final Field ARCHIVE_KEY = LAYOUT.word();
 
   static final int WIDTH = LAYOUT.words();
+  static final int SIDE_WIDTH = LAYOUT.sideWords();
 
   private final Rows<Details> rows;
 
@@ -88,8 +92,13 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
   private @Nullable Reference reference;
 
   public InstructionRow(Rows<Details> rows, int slot) {
-    super(rows, slot);
+    super(rows, slot, WIDTH, SIDE_WIDTH);
     this.rows = rows;
+  }
+
+  @Override
+  protected int sideWords() {
+    return SIDE_WIDTH;
   }
 
   // What it was instructed to do.
@@ -98,6 +107,7 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
       long number, ClientId client, Command.Instruct request, Book book, ByteWriter scratch) {
     Order.Settle order = (Order.Settle) request.order();
     set(NUMBER, number);
+    set(CODE, HolderCode.of(client, request.reference()));
 
     set(STEPS_UP, order.scope().stepsUp() + 1);
 
@@ -123,6 +133,11 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
   @Override
   public long number() {
     return get(NUMBER);
+  }
+
+  /** Its {@link HolderCode}. */
+  public int code() {
+    return (int) get(CODE);
   }
 
   Details details() {
@@ -476,6 +491,15 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
     }
   }
 
+  /** Of the outcome of an internal one, which may come in the command that instructs it; or 0. */
+  public long event() {
+    return get(EVENT);
+  }
+
+  public void noteEvent(long event) {
+    set(EVENT, event);
+  }
+
   // Where it is filed.
 
   public long timerMillis() {
@@ -504,13 +528,13 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
     set(MAY_BE_WAITING, true);
   }
 
-  /** Under which {@link InstructionTable} has it. */
+  /** As much of the digest under which {@link InstructionTable} has it as an index keeps. */
   public long referenceDigest() {
-    return get(REFERENCE_DIGEST);
+    return get(REFERENCE_DIGEST) << Integer.SIZE;
   }
 
   void setReferenceDigest(long digest) {
-    set(REFERENCE_DIGEST, digest);
+    set(REFERENCE_DIGEST, digest >>> Integer.SIZE);
   }
 
   /** Only for looking ahead, so a restore leaves it out. */

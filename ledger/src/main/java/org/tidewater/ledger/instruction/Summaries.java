@@ -8,7 +8,6 @@ import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.instruction.InstructionRow.Course;
-import org.tidewater.protocol.value.Direction;
 
 /** What clients, the archive and snapshots are told of a row. */
 public final class Summaries {
@@ -16,18 +15,7 @@ public final class Summaries {
 
   /** How it ends, having booked these legs, if it will book no more. */
   public static Ending ending(InstructionRow row, long expiryMillis) {
-    boolean paid = row.isBooked(Direction.OUT);
-    boolean received = row.isBooked(Direction.IN);
-    boolean cancelling = row.course() == Course.CANCELLING;
-    Status status;
-    if (!paid && !received) {
-      status = cancelling ? Status.CANCELLED : row.predatesLoss() ? Status.LOST : Status.EXPIRED;
-    } else {
-      status =
-          paid == row.has(Direction.OUT) && received == row.has(Direction.IN)
-              ? Status.SETTLED
-              : Status.IRREGULAR;
-    }
+    Status status = status(row);
     return new Ending(
         row.reference(),
         row.details().stored(),
@@ -43,6 +31,15 @@ public final class Summaries {
         timeline(row, expiryMillis),
         match(row),
         row.takersDate());
+  }
+
+  private static Status status(InstructionRow row) {
+    if (row.hasBookedALeg()) {
+      return row.lacksALeg() ? Status.IRREGULAR : Status.SETTLED;
+    }
+    return row.course() == Course.CANCELLING
+        ? Status.CANCELLED
+        : row.predatesLoss() ? Status.LOST : Status.EXPIRED;
   }
 
   public static Milestones timeline(InstructionRow row, long expiryMillis) {

@@ -35,7 +35,8 @@ public record Changes(
       cancelAlone(row);
     } else if (row.hasListing()) {
       row.askToCancel();
-      naming.matching().cancel(row.number());
+      driver.changed(row);
+      naming.matching().cancel(row.slot());
       if (!row.isMatched() && row.isOpen() && !row.hold().outlastsAnApproval()) {
         setHold(row, row.hold().heldBy(sender));
       }

@@ -8,6 +8,7 @@ import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.calendar.HeardDates;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.Sweeps;
 import org.tidewater.ledger.instruction.Driver;
 import org.tidewater.ledger.instruction.Dues;
 import org.tidewater.ledger.instruction.Footprint;
@@ -15,7 +16,6 @@ import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.InstructionRow.Course;
 import org.tidewater.ledger.instruction.InstructionTable;
 import org.tidewater.ledger.instruction.Summaries;
-import org.tidewater.ledger.instruction.Sweeps;
 import org.tidewater.ledger.naming.Guesses;
 import org.tidewater.ledger.naming.Naming;
 import org.tidewater.ledger.oversight.Oversight;
@@ -68,11 +68,15 @@ public record Departures(
         && !row.isShadowed()) {
       passTicketOn(row);
     }
-    archive.add(
-        row.client(),
-        ending,
-        row.has(Direction.OUT) ? row.stake(Direction.OUT, book) : null,
-        row.has(Direction.IN) ? row.stake(Direction.IN, book) : null);
+    long event =
+        archive.add(
+            row.client(),
+            ending,
+            row.has(Direction.OUT) ? row.stake(Direction.OUT, book) : null,
+            row.has(Direction.IN) ? row.stake(Direction.IN, book) : null);
+    if (row.scope().isInternal()) {
+      row.noteEvent(event);
+    }
   }
 
   /** Its reference no longer finds it, though its last record may be open still. */
@@ -86,9 +90,9 @@ public record Departures(
     }
     if (row.hasListing()) {
       if (!settled) {
-        naming.matching().endsUnsettled(row.number());
+        naming.matching().endsUnsettled(row.slot());
       }
-      naming.matching().close(row.number());
+      naming.matching().close(row.slot());
     }
     if (settled && row.isGuessing()) {
       guesses.settled(row);
@@ -117,7 +121,7 @@ public record Departures(
 
   private void forget(InstructionRow row) {
     footprint.remove(row);
-    sweeps.remove(row);
+    sweeps.remove(row.slot());
     table.remove(row);
   }
 }

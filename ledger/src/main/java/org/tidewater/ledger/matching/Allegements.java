@@ -2,7 +2,10 @@ package org.tidewater.ledger.matching;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Allegement;
 import org.tidewater.ledger.command.Field;
@@ -15,6 +18,11 @@ import org.tidewater.protocol.value.SettlementDate;
 public final class Allegements {
   /** A wrong ISIN puts a trade's two halves far apart in the index. */
   private static final int NEIGHBOURS_OF_AN_ACCEPTANCE = 1_000;
+
+  private static final int MOST_ALIKE = 16;
+
+  /** An allegement that {@code comes}, or else goes. */
+  public record Stir(long id, int pair, MatchTerms terms, long listedMillis, boolean comes) {}
 
   private final Counterparties counterparties;
   private final Listings listings;
@@ -66,8 +74,8 @@ public final class Allegements {
   }
 
   private boolean resemblesOwn(Listing theirs, int reach) {
-    return listings.likenesses().hasAnyLike(theirs)
-        || listings.unmatched().stream()
+    return listings.likenesses(theirs.pair()).hasAnyLike(theirs)
+        || listings.unmatched(theirs.pair()).stream()
             .anyMatch(own -> nearMisses.resemblesAny(theirs, own, reach));
   }
 
@@ -78,6 +86,40 @@ public final class Allegements {
         .limit(limit)
         .map(one -> nearMisses.allegementOf(one, resemblesOwn(one, TermsIndex.NEIGHBOURS)))
         .toList();
+  }
+
+  /** With null, nobody is told any more. */
+  public void listen(@Nullable Consumer<Stir> listener) {
+    listings.listen(listener);
+  }
+
+  public @Nullable Allegement find(int pair, long id) {
+    Listing one = listings.allegement(pair, id);
+    return one == null
+        ? null
+        : nearMisses.allegementOf(one, resemblesOwn(one, TermsIndex.NEIGHBOURS));
+  }
+
+  public Allegement viewOf(Stir gone) {
+    return new Allegement(
+        gone.id(),
+        counterparties.get(gone.pair()).name(),
+        gone.terms(),
+        gone.listedMillis(),
+        false);
+  }
+
+  /**
+   * The slots of the oldest unmatched instructions here of which it may be, or have been, the near
+   * miss.
+   */
+  public IntStream partiesLike(Stir theirs) {
+    return listings.unmatched(theirs.pair()).stream()
+        .flatMap(own -> nearMisses.candidates(theirs.pair(), theirs.terms(), own))
+        .sorted(Comparator.comparingLong(Listing::party))
+        .mapToInt(Listing::holder)
+        .distinct()
+        .limit(MOST_ALIKE);
   }
 
   public NearMisses nearMisses() {

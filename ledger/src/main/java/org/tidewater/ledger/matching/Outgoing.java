@@ -132,6 +132,9 @@ final class Outgoing {
   }
 
   private @Nullable Listing next(int pair) {
+    if (owing.isEmpty()) {
+      return null;
+    }
     Listing next = morePressing(owing.first(pair, Lane.ANSWERS), nextUnasked(pair));
     // The channel keeps its order, so what has time leaves it short for what may come.
     return next == null || isPressing(next) || mayAdvise(counterparties.get(pair)) ? next : null;

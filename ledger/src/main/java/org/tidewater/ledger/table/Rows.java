@@ -29,7 +29,11 @@ public final class Rows<A> {
   private static final Object[] NO_OBJECTS = {};
 
   private final int fieldWords;
+  private final int sideWords;
+
+  /** Of the fields and their checksum. */
   private final int width;
+
   private long[][] pages = {};
   private @Nullable Object[][] objects = {};
   private boolean[] shared = {};
@@ -50,7 +54,13 @@ public final class Rows<A> {
   private final CheckedNumber size = new CheckedNumber();
 
   public Rows(int fieldWords) {
+    this(fieldWords, 0);
+  }
+
+  /** As {@link RowLayout#sideWords}. */
+  public Rows(int fieldWords, int sideWords) {
     this.fieldWords = fieldWords;
+    this.sideWords = sideWords;
     this.width = fieldWords == 0 ? 0 : fieldWords + 1;
   }
 
@@ -66,7 +76,7 @@ public final class Rows<A> {
       resize(Math.max(1, 2 * page));
     }
     if (pages[page].length == 0) {
-      pages[page] = new long[PAGE_ROWS * width];
+      pages[page] = new long[PAGE_ROWS * (sideWords + width)];
     }
     int slot = page << PAGE_BITS | Long.numberOfTrailingZeros(~usedIn(page));
     flip(slot);
@@ -74,9 +84,10 @@ public final class Rows<A> {
       fullPages.set(page);
     }
     size.add(1);
-    Arrays.fill(pageOf(slot), startOf(slot), startOf(slot) + width, 0);
     if (width > 0) {
-      pageOf(slot)[startOf(slot) + fieldWords] = checksumOfZeros(slot);
+      long[] words = pageOf(slot);
+      Arrays.fill(words, startOf(slot), startOf(slot) + fieldWords, 0);
+      words[startOf(slot) + fieldWords] = checksumOfZeros(slot);
     }
     return slot;
   }
@@ -160,11 +171,20 @@ public final class Rows<A> {
   public long touch(int slot) {
     long[] page = pages[slot >>> PAGE_BITS];
     int start = startOf(slot);
-    long sum = page[start + width - 1] + used[2 * (slot >>> PAGE_BITS)];
+    // The shorter this is, the more rows are on their way at once.
+    if (width <= 2 * WORDS_A_LINE) {
+      return page[start] + page[start + width / 2] + page[start + width - 1];
+    }
+    long sum = page[start + width - 1];
     for (int word = 0; word < width; word += WORDS_A_LINE) {
       sum += page[start + word];
     }
     return sum;
+  }
+
+  /** A field of a row that is in use, for a lookahead. Nothing checks it for damage. */
+  public long peek(int slot, RowLayout.Field field) {
+    return field.in(pages[slot >>> PAGE_BITS][startOf(slot) + field.word()]);
   }
 
   /** The same for the slots that so many new rows would take. */
@@ -184,7 +204,7 @@ public final class Rows<A> {
 
   /** The rows as they are now, for any one thread to read. It costs a few bytes a page. */
   public Rows<A> freeze() {
-    Rows<A> frozen = new Rows<>(fieldWords);
+    Rows<A> frozen = new Rows<>(fieldWords, sideWords);
     frozen.pages = pages.clone();
     frozen.objects = objects.clone();
     frozen.shared = new boolean[shared.length];
@@ -205,19 +225,24 @@ public final class Rows<A> {
   }
 
   private int startOf(int slot) {
-    return startOf(slot, width);
+    return startOf(slot, width, sideWords);
   }
 
-  static int startOf(int slot, int width) {
-    return (slot & (PAGE_ROWS - 1)) * width;
+  static int startOf(int slot, int width, int sideWords) {
+    return (slot & (PAGE_ROWS - 1)) * (sideWords + width) + sideWords;
   }
 
-  static void verify(long[] page, int start, int fieldWords, int slot) {
+  static void verify(long[] page, int start, int fieldWords, int sideWords, int slot) {
     // A row that has been removed may have lost its page.
     if (page.length > 0) {
       long sum = checksumOfZeros(slot);
       for (int word = 0; word < fieldWords; word++) {
         sum += weigh(word, page[start + word]);
+      }
+      if (sideWords > 0 && page[start] < 0) {
+        for (int word = -sideWords; word < 0; word++) {
+          sum += weigh(word, page[start + word]);
+        }
       }
       Damage.check(sum == page[start + fieldWords], "a row");
     }

@@ -19,11 +19,15 @@ import org.tidewater.ledger.book.HoldingLookahead;
 import org.tidewater.ledger.calendar.Days;
 import org.tidewater.ledger.calendar.HeardDates;
 import org.tidewater.ledger.calendar.Wakeups;
+import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
+import org.tidewater.ledger.context.Sweeps;
+import org.tidewater.ledger.feed.Feeds;
 import org.tidewater.ledger.funding.InstructionClaimants;
 import org.tidewater.ledger.funding.Readiness;
 import org.tidewater.ledger.gazette.Publisher;
@@ -33,7 +37,6 @@ import org.tidewater.ledger.instruction.Footprint;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.InstructionTable;
 import org.tidewater.ledger.instruction.InstructionTimers;
-import org.tidewater.ledger.instruction.Sweeps;
 import org.tidewater.ledger.instrument.Rescaling;
 import org.tidewater.ledger.intake.AccessChanges;
 import org.tidewater.ledger.intake.Amendments;
@@ -55,6 +58,7 @@ import org.tidewater.ledger.liquidity.Allocator;
 import org.tidewater.ledger.listing.InstructionViews;
 import org.tidewater.ledger.listing.LockLister;
 import org.tidewater.ledger.listing.OpenWorkLister;
+import org.tidewater.ledger.matching.Allegements;
 import org.tidewater.ledger.naming.Guesses;
 import org.tidewater.ledger.naming.Naming;
 import org.tidewater.ledger.naming.Revocations;
@@ -83,6 +87,7 @@ public final class Parties {
   private final Context context;
   private final Book book;
   private final Archive archive;
+  private final Journal journal;
   private final Credentials credentials;
   private final Parents parents;
   private final InstructionTable table;
@@ -109,6 +114,7 @@ public final class Parties {
   private final Reception reception;
   private final LostWork lostWork;
   private final Precautions precautions;
+  private final Feeds feeds;
 
   public Parties(
       Context context,
@@ -125,16 +131,19 @@ public final class Parties {
     this.context = context;
     this.book = book;
     this.archive = archive;
+    this.journal = journal;
     credentials = new Credentials(context, this::hasInstructed);
     Oversight oversight =
         new Oversight(context, journal, credentials, this::isSoAlready, this::reception);
+
+    feeds = new Feeds(context, book, archive, credentials, new FeedsBooks());
 
     // Rows.
     Driver driver = new LateDriver();
     parents = new Parents(relays);
     table = new InstructionTable(context.salt());
     timers = new InstructionTimers(context, table);
-    sweeps = new Sweeps(table);
+    sweeps = new Sweeps(InstructionTable.numbersIn(table.rows()));
     footprint = new Footprint(context.memory());
     dues = new Dues(table, book, footprint);
 
@@ -147,8 +156,7 @@ public final class Parties {
         new Pacer(
             context, table, lag, (order, nowMillis) -> naming().noteWaitMillis(order, nowMillis));
     gate = new StartGate(context, table, relays, lag, pacer, driver);
-    Days days =
-        new Days(context, book, journal, timers, number -> naming().matching().isBound(number));
+    Days days = new Days(context, book, journal, timers, slot -> naming().matching().isBound(slot));
     wakeups = new Wakeups(context, table, timers, days, sweeps);
     heardDates = new HeardDates(context, table);
     Sweep byScale = sweeps.newSweep();
@@ -236,7 +244,7 @@ public final class Parties {
             naming,
             revocations,
             departures);
-    advance = phases::advance;
+    advance = driver::advance;
     Changes changes =
         new Changes(context, timers, footprint, allocator, readiness, naming, revocations, driver);
 
@@ -295,7 +303,8 @@ public final class Parties {
             refusals,
             new AccessChanges(credentials, refusals),
             intake,
-            controls);
+            controls,
+            feeds);
     reception =
         new Reception(
             context,
@@ -318,18 +327,56 @@ public final class Parties {
   private final class LateDriver implements Driver {
     @Override
     public void advance(InstructionRow row) {
+      changed(row);
       phases.advance(row);
     }
 
     @Override
     public void resume(InstructionRow row) {
+      changed(row);
       phases.resume(row);
+    }
+
+    @Override
+    public void changed(InstructionRow row) {
+      touch(row);
     }
 
     @Override
     public void withdraw(InstructionRow row) {
       sponsorship.attempts().withdraw(row);
     }
+  }
+
+  private void touch(InstructionRow row) {
+    if (feeds.isOn() && feeds.isOnFor(row.client())) {
+      feeds.touch(row.client(), row.reference());
+    }
+  }
+
+  private final class FeedsBooks implements Feeds.Books {
+    @Override
+    public @Nullable Instruction lookUp(ClientId client, Reference reference, Abridgement how) {
+      Instruction found =
+          table.find(client, reference) == null ? null : reception.lookUp(client, reference, how);
+      return found == null
+          ? null
+          : reception.withNearMiss(client, found, credentials.subtreeOf(client));
+    }
+
+    @Override
+    public void touch(int party) {
+      Parties.this.touch(table.at(party));
+    }
+
+    @Override
+    public Allegements allegements() {
+      return naming.matching().allegements();
+    }
+  }
+
+  public Feeds feeds() {
+    return feeds;
   }
 
   private boolean hasInstructed(ClientId client) {
@@ -369,7 +416,8 @@ public final class Parties {
   }
 
   public PartyLookahead lookahead(HoldingLookahead holdings, int most) {
-    return new PartyLookahead(table, timers, archive, holdings, context, allocator, most);
+    return new PartyLookahead(
+        table, timers, naming.matching(), archive, journal, holdings, context, allocator, most);
   }
 
   /** Brings the book's expected and promised figures up to date, for a read. */
@@ -406,7 +454,7 @@ public final class Parties {
   }
 
   public long heapBytes() {
-    return footprint.heapBytes() + naming.matching().heapBytes();
+    return footprint.heapBytes() + naming.matching().heapBytes() + feeds.heapBytes();
   }
 
   /** The sum of their orders' weights. */
@@ -423,8 +471,10 @@ public final class Parties {
   }
 
   public void runTimers() {
-    wakeups.runTimers();
-    rescaling.runTimers();
+    if (sweeps.isAnyUnderWay()) {
+      wakeups.runTimers();
+      rescaling.runTimers();
+    }
     revocations.runTimers();
     gate.runCrowds();
     timers.fire(advance);
@@ -437,6 +487,7 @@ public final class Parties {
 
   public void endEntry() {
     timers.endEntry();
+    feeds.endEntry();
   }
 
   public long nextTimerMillis() {
@@ -452,7 +503,7 @@ public final class Parties {
     sections.add(arrivals.section());
     sections.addAll(allocator.sections());
     sections.addAll(gate.sections());
-    sections.add(sweeps.section());
+    sections.add(sweeps.section("party-sweeps"));
     sections.add(revocations.section());
     sections.add(Section.flat("probes", readiness::write, readiness::restore));
     sections.add(Section.flat("retries", timers::write, timers::restore));

@@ -103,7 +103,9 @@ final class AppliedLog {
     long bytes = 0;
     while (raft.log().unpolled() > (bytes < enoughBytes ? 0 : MOST_UNAPPLIED)) {
       Entry entry = requireNonNull(raft.log().pollCommitted());
-      fixtures.load(ledger);
+      if (bytes == 0) {
+        fixtures.load(ledger);
+      }
       long workBefore = ledger.work();
       apply(entry);
       bytes += entry.body().length + (ledger.work() - workBefore) / LOOKS_A_BYTE;
@@ -115,7 +117,7 @@ final class AppliedLog {
   }
 
   private void apply(Entry entry) {
-    long outcomes = ledger.outcomeCount();
+    long outcomes = ledger.newsCount();
     EntryBody.apply(
         entry.body(),
         ledger,
@@ -126,7 +128,7 @@ final class AppliedLog {
           }
           listener.applied(submission, results);
         });
-    if (ledger.outcomeCount() != outcomes) {
+    if (ledger.newsCount() != outcomes) {
       raiseMark(entry.position());
     }
     lineage = lineage.advance(applied, entry.position());

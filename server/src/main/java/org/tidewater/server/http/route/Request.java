@@ -95,6 +95,7 @@ public record Request(
       case HOLD_REVISION, PRIORITY_REVISION -> "GET instructions/{reference}";
       case SUSPENSION_REVISION -> "the child's link in GET condition?consistency=fresh";
       case RULE_REVISION -> "GET approvals/rule";
+      case CHANGES_REVISION -> "GET changes";
       case PAUSE_REVISION -> "GET pause";
       default -> "GET condition?consistency=fresh";
     };
@@ -126,6 +127,12 @@ public record Request(
   public Consistency consistency() {
     return Objects.requireNonNullElse(
         choice("consistency", Consistency.values()), Consistency.FRESH);
+  }
+
+  /** A list separated by commas, which is empty if it is left out. */
+  public List<String> names(String name) {
+    return Objects.requireNonNullElse(
+        parameter(name, names -> List.of(names.split(",", -1))), List.of());
   }
 
   public boolean flag(String name) {
