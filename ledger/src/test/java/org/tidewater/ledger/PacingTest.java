@@ -1,5 +1,7 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.command.CommonId;
+import java.util.function.LongFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -260,6 +262,28 @@ class PacingTest {
     assertThat(alpha.wouldPutOff(batch, net.nowMillis, new Pacer.Ahead(300, 0)).stream()).isEmpty();
     assertThat(alpha.wouldPutOff(batch, net.nowMillis, new Pacer.Ahead(600, 0)).stream())
         .containsExactly(0);
+  }
+
+  @Test
+  void aBusyHostPutsOffTheHighestRanksBeforeItMustGiveUpWholeBatches() {
+    Cards.add(net, "alpha", Cards.of("beta", 1, "BETAGB2L"));
+    List<Command.Instruct> batch =
+        IntStream.range(0, 100)
+            .mapToObj(n -> new ByName(new CommonId("t" + n), 0, 0, 0))
+            .map(id ->
+                request(
+                    new Reference(id.commonId().value()),
+                    sale(600_000).named(new PartyNames(null, new PartyName("beta"), id))))
+            .toList();
+    LongFunction<List<Integer>> putOffAt =
+        millis ->
+            net.ledgers.get("alpha").wouldPutOff(batch, net.nowMillis, new Pacer.Ahead(0, 0, millis)).stream()
+                .boxed()
+                .toList();
+
+    assertThat(putOffAt.apply(800)).isEmpty();
+    assertThat(putOffAt.apply(1_100)).hasSizeBetween(20, 40).isSubsetOf(putOffAt.apply(1_500));
+    assertThat(putOffAt.apply(1_900)).hasSize(100);
   }
 
   @Test

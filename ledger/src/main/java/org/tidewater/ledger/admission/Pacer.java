@@ -74,9 +74,6 @@ public final class Pacer {
   /** Three notes cross the tree, and then an attempt goes by READY. */
   private static final long LAGS_BY_NOTES = 24;
 
-  /** A lag is a round trip. */
-  private static final long COMMITS_BY_NOTES = 2 * LAGS_BY_NOTES;
-
   /** A spell of lag is expected to go on for so many times its age before the present lag. */
   private static final long SPELLS_TO_COME = 2;
 
@@ -274,6 +271,9 @@ public final class Pacer {
       return places.hasBegun(row);
     }
     Lane lane = lane(row.route());
+    if (row.phase() == Phase.UNMATCHED && row.number() != called) {
+      noteIfChannelIsFull(row.order(), lane);
+    }
     if (row.number() == called || hasRoom(lane, row)) {
       lane.window().take(context.nowMillis());
       places.noteBegun(row, context.nowMillis());
@@ -286,6 +286,16 @@ public final class Pacer {
     places.noteWaiting(row, dueMillis(row.instructedMillis(), row.deadline(), row.holdsSecret()));
     join(row);
     return false;
+  }
+
+  /** A replica refuses with no entry, and a full channel shows as no lag. This is the only sign. */
+  private void noteIfChannelIsFull(Order.Settle taken, Lane lane) {
+    long nowMillis = context.nowMillis();
+    Notes notes = notesOf(taken, lane, nowMillis);
+    long expiryMillis = context.headroom().expiryMillis(taken.scope(), taken.latestDeadline());
+    if (notes.channelMillis() > context.ladder().hopMillis() && 2 * rule.notesMillis(notes) > expiryMillis - nowMillis) {
+      putOff(taken);
+    }
   }
 
   /** A sale whose buyer is away finds out nothing, so a purchase may pass a line of them. */
@@ -425,11 +435,10 @@ public final class Pacer {
   private boolean isLastCall(Lane lane) {
     Ladder ladder = context.ladder();
     InstructionRow first = table.at(lane.line().first());
-    long commits = first.phase() == Phase.UNMATCHED ? COMMITS_BY_NOTES : COMMITS_A_TRADE;
     long commitMillis = lane.spell().commitMillis();
     long leftMillis =
         context.headroom().expiryMillis(first.scope(), first.deadline()) - context.nowMillis();
-    return leftMillis < Math.max(ladder.longestAttemptMillis() / 3, commits * commitMillis)
+    return leftMillis < Math.max(ladder.longestAttemptMillis() / 3, COMMITS_A_TRADE * commitMillis)
         && lag.queueMillis(lane.route()) - commitMillis
             < MOST_MARGINS_AT_A_LAST_CALL * ladder.hopMillis();
   }
