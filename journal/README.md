@@ -56,6 +56,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [One pool of boxes for an institution](one-pool-of-boxes.md) | How do funds match by notes without showing how many they are? |
 | [A reference has one state under four eyes](one-state-a-reference.md) | What becomes of a reference that waits for approval? |
 | [One budget of work](one-budget-of-work.md) | Why did an auction cause elections, and what bounds a host's turn? |
+| [One rule for a 429](one-rule-for-a-429.md) | When is a side refused, and why did an overload feed itself? |
 | [Last retries](last-retries.md) | Which accepted trades expire in an overload? |
 | [Pacing trades that need notes](pacing-notes.md) | How are trades with no common id admitted under load? |
 | [Room for allegements](room-for-allegements.md) | How can full tables of offers always drain? |

@@ -35,8 +35,6 @@ Two files of 20,000 rows for a later day let the pair's urgent trades expire, si
 | Answers go by deadline, and a pressing offer passes them | 6. The rest were refused, since 1,024 notes were ahead in the channel | |
 | Notes that have time fill the channel only for one round trip | 120 | 3.0 s |
 
-A full channel shows as no lag, so its ledger's books did not know that it was refusing, and took late retries with 2 s in hand. A side that is taken though its notes need half of its time now starts the wake. With most sellers away at 1,500 a second, 271 had been lost in the model.
-
 ## What failed
 
 All in `LoadModel`, by name with ids.
@@ -45,6 +43,7 @@ All in `LoadModel`, by name with ids.
 |---|---|
 | Buyers in line keep their bids, and sellers go 1.5 s or 4 s ahead | Three times the capacity of 500: 403 and 370 a second, against 393. Among 24 ledgers: 343 and 297, against 370. More sides were taken in vain |
 | Each ledger steers its own highest rank by its line (`experiments/rank-limit`) | 355 against 393; 219 against 269; 118 against 165. The ledgers' limits drifted apart. Learning from what settles is what keeps them together |
+| A side that is taken though its notes need half of its time starts the wake | With most sellers away it ended a loss of 271 late retries, which `LastRetries` refuses on real replicas. But two desks settled 307 a second where the test demands 400 |
 | A side that needs notes has its last call at 48 commits, not 16 | No change. The trades that were lost had not waited in line |
 
 ## What is left

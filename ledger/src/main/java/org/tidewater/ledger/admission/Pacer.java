@@ -1,6 +1,5 @@
 package org.tidewater.ledger.admission;
 
-import org.tidewater.ledger.instruction.Phase;
 import org.tidewater.ledger.admission.RefusalRule.Past;
 import org.tidewater.ledger.admission.RefusalRule.Notes;
 import org.tidewater.ledger.admission.RefusalRule.Meeting;
@@ -271,9 +270,6 @@ public final class Pacer {
       return places.hasBegun(row);
     }
     Lane lane = lane(row.route());
-    if (row.phase() == Phase.UNMATCHED && row.number() != called) {
-      noteIfChannelIsFull(row.order(), lane);
-    }
     if (row.number() == called || hasRoom(lane, row)) {
       lane.window().take(context.nowMillis());
       places.noteBegun(row, context.nowMillis());
@@ -286,16 +282,6 @@ public final class Pacer {
     places.noteWaiting(row, dueMillis(row.instructedMillis(), row.deadline(), row.holdsSecret()));
     join(row);
     return false;
-  }
-
-  /** A replica refuses with no entry, and a full channel shows as no lag. This is the only sign. */
-  private void noteIfChannelIsFull(Order.Settle taken, Lane lane) {
-    long nowMillis = context.nowMillis();
-    Notes notes = notesOf(taken, lane, nowMillis);
-    long expiryMillis = context.headroom().expiryMillis(taken.scope(), taken.latestDeadline());
-    if (notes.channelMillis() > context.ladder().hopMillis() && 2 * rule.notesMillis(notes) > expiryMillis - nowMillis) {
-      putOff(taken);
-    }
   }
 
   /** A sale whose buyer is away finds out nothing, so a purchase may pass a line of them. */

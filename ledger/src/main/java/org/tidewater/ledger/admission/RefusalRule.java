@@ -93,7 +93,7 @@ public record RefusalRule(Ladder ladder) {
         side.attemptMillis(), side.meeting() == Meeting.NOTES ? notesMillis(side.notes()) : 0);
   }
 
-  long notesMillis(Notes notes) {
+  private long notesMillis(Notes notes) {
     if (notes.channelMillis() == 0 && notes.isQuiet()) {
       return ladder.shortestAttemptMillis() / 2;
     }
