@@ -108,8 +108,11 @@ class TrunkTest {
     beta.send("fund1", 0);
     net.pass(10_000);
     List<Message> early = net.hops.stream().map(Hop::message).toList();
-    beta.sendRange("alpha", 0, 1_000);
-    net.pass(10_000);
+    // About a thousand notes.
+    for (int flood = 0; flood < 8; flood++) {
+      beta.sendRange("alpha", 0, 1_000);
+      net.pass(10_000);
+    }
     net.hops.clear();
 
     beta.sendRange("fund1", 1, 3);
@@ -428,6 +431,11 @@ class TrunkTest {
         speaker.said.forEach((to, count) ->
             assertThat(reciters.get(to).heard).as("at %s", to).containsEntry(name, count)));
     assertSilence();
+  }
+
+  @Test
+  void evenIfItsLastBodyOvertakesTheAnswerToACallUnderAnotherCard() {
+    eachSideEndsWithAllThatTheOtherSaidWhateverIsLost(-3318);
   }
 
   /** Counts up to each counterparty, and after a restart says it all again, as matching does. */
