@@ -22,7 +22,6 @@ Each row is one run of 35 s, with the quick compiler only, on a machine whose lo
 | The learnt ranks also apply between queues | 475, 229, 141, 296, 378 | 64,712 |
 | And the host's queue refuses by rank | 305, 275, 443, 1,597, 1,951 | 25,038 |
 | And a budget of 300 ms | 1,466, 1,511, 1,276, 1,074, 1,051 | 0 |
-FINAL
 
 The second row's change gained nothing that could be told from noise, and was taken out again.
 

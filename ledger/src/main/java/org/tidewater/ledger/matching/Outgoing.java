@@ -1,5 +1,6 @@
 package org.tidewater.ledger.matching;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.IntPredicate;
@@ -179,8 +180,15 @@ final class Outgoing {
 
   /** How long a new instruction's first note would wait. Each that is before it will send two. */
   long waitMillis(Counterparty to, Deadline deadline, long nowMillis) {
-    long notes = to.queued() + 2 * owing.countBefore(to.number(), deadline);
-    return rates.millisFor(to.number(), notes, nowMillis);
+    long before = owing.countBefore(to.number(), deadline);
+    boolean isKeptShort =
+        before == 0
+            && Stream.of(Lane.ANSWERS, Lane.TICKETS, Lane.ADVICE)
+                .map(lane -> owing.first(to.number(), lane))
+                .anyMatch(first -> first != null && !isPressing(first));
+    long millis = rates.millisFor(to.number(), to.queued() + 2 * before, nowMillis);
+    // Notes that have time fill the channel for just one round trip, however wide it is.
+    return isKeptShort ? millis * Counterparty.BODIES_A_ROUND_TRIP / to.bodiesARoundTrip() : millis;
   }
 
   Section section() {
