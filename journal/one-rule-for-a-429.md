@@ -23,7 +23,7 @@ Each row is one run of 35 s, with the quick compiler only, on a machine whose lo
 | And the host's queue refuses by rank | 305, 275, 443, 1,597, 1,951 | 25,038 |
 | And a budget of 300 ms | 1,466, 1,511, 1,276, 1,074, 1,051 | 0 |
 
-The second row's change gained nothing that could be told from noise, and was taken out again.
+The second row's change gained nothing that could be told from noise, and was taken out again. The last row still has it.
 
 ## Notes
 
