@@ -1,7 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.command.CommonId;
-import java.util.function.LongFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -11,6 +9,7 @@ import static org.tidewater.ledger.command.Status.SETTLED;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,6 +24,7 @@ import org.tidewater.ledger.admission.Pacer;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
@@ -277,7 +277,11 @@ class PacingTest {
             .toList();
     LongFunction<List<Integer>> putOffAt =
         millis ->
-            net.ledgers.get("alpha").wouldPutOff(batch, net.nowMillis, new Pacer.Ahead(0, 0, millis)).stream()
+            net
+                .ledgers
+                .get("alpha")
+                .wouldPutOff(batch, net.nowMillis, new Pacer.Ahead(0, 0, millis))
+                .stream()
                 .boxed()
                 .toList();
 

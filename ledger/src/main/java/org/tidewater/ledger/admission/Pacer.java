@@ -1,14 +1,14 @@
 package org.tidewater.ledger.admission;
 
-import org.tidewater.ledger.admission.RefusalRule.Past;
-import org.tidewater.ledger.admission.RefusalRule.Notes;
-import org.tidewater.ledger.admission.RefusalRule.Meeting;
-import org.tidewater.ledger.admission.RefusalRule.Line;
-import org.tidewater.ledger.admission.RefusalRule.Evidence;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.tidewater.ledger.admission.RefusalRule.Evidence;
+import org.tidewater.ledger.admission.RefusalRule.Line;
+import org.tidewater.ledger.admission.RefusalRule.Meeting;
+import org.tidewater.ledger.admission.RefusalRule.Notes;
+import org.tidewater.ledger.admission.RefusalRule.Past;
 import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.context.Context;
@@ -140,7 +140,9 @@ public final class Pacer {
   }
 
   private static boolean isQueueing(Lane lane, Ahead ahead, long nowMillis) {
-    return lane.window().hasQueue(nowMillis) || lane.window().isQueue(ahead.queuedMillis()) || ahead.hostMillis() > RefusalRule.LEAST_HOST_MILLIS;
+    return lane.window().hasQueue(nowMillis)
+        || lane.window().isQueue(ahead.queuedMillis())
+        || ahead.hostMillis() > RefusalRule.LEAST_HOST_MILLIS;
   }
 
   /** Whether a new instruction would be done in good time, by the {@link RefusalRule}. */
@@ -209,7 +211,8 @@ public final class Pacer {
     long expiryMillis = context.headroom().expiryMillis(order.scope(), order.latestDeadline());
     Lane lane = lane(routeOf(order));
     if (lane.window().isBusy()
-        && expiryMillis - context.nowMillis() >= rule.reserveAfterRefusalsMillis(order.byName() != null)) {
+        && expiryMillis - context.nowMillis()
+            >= rule.reserveAfterRefusalsMillis(order.byName() != null)) {
       lane.spell().putOff(expiryMillis, context.nowMillis());
     }
   }

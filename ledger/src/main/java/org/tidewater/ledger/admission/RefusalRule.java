@@ -107,7 +107,8 @@ public record RefusalRule(Ladder ladder) {
   }
 
   private static long lineMillis(Meeting meeting, Line line) {
-    long mostHostMillis = MOST_HOST_MILLIS - (MOST_HOST_MILLIS - LEAST_HOST_MILLIS) * line.rank() / Ranks.LIMIT;
+    long mostHostMillis =
+        MOST_HOST_MILLIS - (MOST_HOST_MILLIS - LEAST_HOST_MILLIS) * line.rank() / Ranks.LIMIT;
     if (line.rank() == Ranks.LIMIT || (meeting.isByName() && line.hostMillis() > mostHostMillis)) {
       return Long.MAX_VALUE;
     }

@@ -44,7 +44,8 @@ final class LastRetries {
 
   private static boolean hasTimeToSpare(Command.Instruct trade, Ladder ladder, long nowMillis) {
     return leftMillis(trade, ladder, nowMillis)
-        >= new RefusalRule(ladder).reserveAfterRefusalsMillis(((Order.Settle) trade.order()).byName() != null);
+        >= new RefusalRule(ladder)
+            .reserveAfterRefusalsMillis(((Order.Settle) trade.order()).byName() != null);
   }
 
   private static long leftMillis(Command.Instruct trade, Ladder ladder, long nowMillis) {
