@@ -112,7 +112,7 @@ public final class Tempo {
 
   /** Hears how long an entry of neighbours' messages took, until its results were let go. */
   void committed(long tookMillis, long distanceMillis, int unitsABeat) {
-    commitMillis = towards(tookMillis, commitMillis);
+    commitMillis = towards((double) tookMillis, commitMillis);
     commitMillisAUnit =
         towards((double) (tookMillis - distanceMillis) / unitsABeat, commitMillisAUnit);
   }

@@ -17,17 +17,17 @@ record Spending(CpuMeter.Use use, int settled) {
     if (settled > 0 && !kinds().isEmpty()) {
       lines.add(
           "Threads:  "
-              + byKind(kind -> format("%.0f", aTrade(kind) / 1e3))
+              + byKind(kind -> String.format(Locale.ROOT, "%.0f", aTrade(kind) / 1e3))
               + " microseconds a trade");
       lines.add(
-          format(
+          String.format(Locale.ROOT, 
               "Cores:    %s; driver %.1f; idle %.1f, stolen %.1f",
-              byKind(kind -> format("%.1f", use.cores(kind))),
+              byKind(kind -> String.format(Locale.ROOT, "%.1f", use.cores(kind))),
               use.cores(Whole.DRIVER),
               use.cores(Whole.IDLE),
               use.cores(Whole.STOLEN)));
       lines.add(
-          format(
+          String.format(Locale.ROOT, 
               "Bytes:    %.1f KB a trade written, and %.1f KB sent; %d flushes a second, of %.1f ms",
               aTrade(Whole.WRITTEN_BYTES) / 1e3,
               aTrade(Whole.SENT_BYTES) / 1e3,
@@ -44,8 +44,8 @@ record Spending(CpuMeter.Use use, int settled) {
     double servers = aTrade(Whole.SERVERS) / 1e6;
     double driver = aTrade(Whole.DRIVER) / 1e6;
     return servers == 0
-        ? format("%.3f ms a trade in the driver; servers not measured", driver)
-        : format(
+        ? String.format(Locale.ROOT, "%.3f ms a trade in the driver; servers not measured", driver)
+        : String.format(Locale.ROOT, 
             "%.3f ms a trade: %.3f in the servers and %.3f in the driver",
             servers + driver, servers, driver);
   }
@@ -66,9 +66,5 @@ record Spending(CpuMeter.Use use, int settled) {
 
   private double aTrade(Counter counter) {
     return (double) use.of(counter) / settled;
-  }
-
-  private static String format(String pattern, Object... figures) {
-    return String.format(Locale.ROOT, pattern, figures);
   }
 }
