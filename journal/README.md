@@ -42,6 +42,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Waking cold](waking-cold.md) | How do 2,001 processes carry 5,000 trades a second on fewer cores? |
 | [Syncing beside the loop](syncing-beside-the-loop.md) | Why did long bursts stall after a minute, and what may a host do while its disk works? |
 | [Pacing commits](pacing-commits.md) | How often should a busy ledger commit, and what should an idle one cost? |
+| [Packing a full machine](packing-a-full-machine.md) | How many loops and processes should `bench` run on 32 cores? |
 | [Beats that follow the load](tempo.md) | How can one machine be both quick when calm and cheap when full? |
 | [Rejoining](rejoining.md) | How does a replica come back with a disk that may be old? |
 | [Restoring](restoring.md) | How does a ledger know that all its replicas have gone back in time, and whose word counts? |
@@ -56,6 +57,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [One pool of boxes for an institution](one-pool-of-boxes.md) | How do funds match by notes without showing how many they are? |
 | [A reference has one state under four eyes](one-state-a-reference.md) | What becomes of a reference that waits for approval? |
 | [One budget of work](one-budget-of-work.md) | Why did an auction cause elections, and what bounds a host's turn? |
+| [One rule for a 429](one-rule-for-a-429.md) | When is a side refused, and why did an overload feed itself? |
 | [Last retries](last-retries.md) | Which accepted trades expire in an overload? |
 | [Pacing trades that need notes](pacing-notes.md) | How are trades with no common id admitted under load? |
 | [Room for allegements](room-for-allegements.md) | How can full tables of offers always drain? |

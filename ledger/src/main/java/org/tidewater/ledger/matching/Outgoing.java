@@ -3,6 +3,7 @@ package org.tidewater.ledger.matching;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.matching.Listing.Owed;
@@ -21,9 +22,6 @@ import org.tidewater.protocol.value.HashLock;
 final class Outgoing {
   /** More than a counterparty keeps, so that it always sees the offers that it has a use for. */
   private static final int MOST_OFFERS = 3 * Matching.MOST_ALLEGEMENTS / 2;
-
-  /** Advice passes a ticket only if it is so much more pressing. */
-  private static final long ADVICE_LEAD_MILLIS = 60_000;
 
   /** Longer than any backlog of withdrawals takes. */
   private static final long PRESSING_MILLIS = 600_000;
@@ -135,10 +133,22 @@ final class Outgoing {
   }
 
   private @Nullable Listing next(int pair) {
-    Listing answer = owing.first(pair, Lane.ANSWERS);
-    if (answer != null || owing.isEmpty()) {
-      return answer;
+    if (owing.isEmpty()) {
+      return null;
     }
+    Listing next = morePressing(owing.first(pair, Lane.ANSWERS), nextUnasked(pair));
+    // The channel keeps its order, so what has time leaves it short for what may come.
+    return next == null || isPressing(next) || mayAdvise(counterparties.get(pair)) ? next : null;
+  }
+
+  private static @Nullable Listing morePressing(@Nullable Listing usual, @Nullable Listing other) {
+    if (usual == null || other == null) {
+      return usual != null ? usual : other;
+    }
+    return usual.dueMillis() - other.dueMillis() > NoteQueue.LEAD_MILLIS ? other : usual;
+  }
+
+  private @Nullable Listing nextUnasked(int pair) {
     Listing offer = offered.of(pair) < MOST_OFFERS ? nextOffer(pair) : null;
     Listing withdrawn = owing.first(pair, Lane.WITHDRAWALS);
     if (withdrawn == null || (offer != null && passes(offer, withdrawn))) {
@@ -150,18 +160,17 @@ final class Outgoing {
 
   /** An offer that has the hash of a withdrawn one has its deadline too, and so never passes it. */
   private boolean passes(Listing offer, Listing withdrawn) {
-    return offer.deadline().epochMillis()
-        < Math.min(withdrawn.deadline().epochMillis(), context.nowMillis() + PRESSING_MILLIS);
+    return offer.dueMillis() < withdrawn.dueMillis() && isPressing(offer);
+  }
+
+  private boolean isPressing(Listing listing) {
+    return listing.dueMillis() < context.nowMillis() + PRESSING_MILLIS;
   }
 
   private @Nullable Listing nextOffer(int pair) {
     Listing ticket = owing.first(pair, Lane.TICKETS);
     Listing advice = mayAdvise(counterparties.get(pair)) ? owing.first(pair, Lane.ADVICE) : null;
-    if (ticket == null || advice == null) {
-      return ticket != null ? ticket : advice;
-    }
-    long leadMillis = ticket.deadline().epochMillis() - advice.deadline().epochMillis();
-    return leadMillis > ADVICE_LEAD_MILLIS ? advice : ticket;
+    return morePressing(ticket, advice);
   }
 
   /** Advice never fills the channel, where answers would wait behind it. */
@@ -171,8 +180,15 @@ final class Outgoing {
 
   /** How long a new instruction's first note would wait. Each that is before it will send two. */
   long waitMillis(Counterparty to, Deadline deadline, long nowMillis) {
-    long notes = to.queued() + 2 * owing.countBefore(to.number(), deadline);
-    return rates.millisFor(to.number(), notes, nowMillis);
+    long before = owing.countBefore(to.number(), deadline);
+    boolean isKeptShort =
+        before == 0
+            && Stream.of(Lane.ANSWERS, Lane.TICKETS, Lane.ADVICE)
+                .map(lane -> owing.first(to.number(), lane))
+                .anyMatch(first -> first != null && !isPressing(first));
+    long millis = rates.millisFor(to.number(), to.queued() + 2 * before, nowMillis);
+    // Notes that have time fill the channel for just one round trip, however wide it is.
+    return isKeptShort ? millis * Counterparty.BODIES_A_ROUND_TRIP / to.bodiesARoundTrip() : millis;
   }
 
   Section section() {
