@@ -20,14 +20,16 @@ record Spending(CpuMeter.Use use, int settled) {
               + byKind(kind -> String.format(Locale.ROOT, "%.0f", aTrade(kind) / 1e3))
               + " microseconds a trade");
       lines.add(
-          String.format(Locale.ROOT, 
+          String.format(
+              Locale.ROOT,
               "Cores:    %s; driver %.1f; idle %.1f, stolen %.1f",
               byKind(kind -> String.format(Locale.ROOT, "%.1f", use.cores(kind))),
               use.cores(Whole.DRIVER),
               use.cores(Whole.IDLE),
               use.cores(Whole.STOLEN)));
       lines.add(
-          String.format(Locale.ROOT, 
+          String.format(
+              Locale.ROOT,
               "Bytes:    %.1f KB a trade written, and %.1f KB sent; %d flushes a second, of %.1f ms",
               aTrade(Whole.WRITTEN_BYTES) / 1e3,
               aTrade(Whole.SENT_BYTES) / 1e3,
@@ -45,9 +47,12 @@ record Spending(CpuMeter.Use use, int settled) {
     double driver = aTrade(Whole.DRIVER) / 1e6;
     return servers == 0
         ? String.format(Locale.ROOT, "%.3f ms a trade in the driver; servers not measured", driver)
-        : String.format(Locale.ROOT, 
+        : String.format(
+            Locale.ROOT,
             "%.3f ms a trade: %.3f in the servers and %.3f in the driver",
-            servers + driver, servers, driver);
+            servers + driver,
+            servers,
+            driver);
   }
 
   private List<Counter.Kind> kinds() {
