@@ -24,6 +24,20 @@ The second row is what is left of 0.74 and 0.69 in `race`, so it is less exact. 
 
 A bound that has gone stale costs a reading of its 32 records when its time comes. So the first expiry in a crowd of two million EXPECTs may read them all, which we estimate at 40 ms.
 
+## On real processes
+
+`root-load` offered 40,000 a second, with all seven processes and the mocks on four cores of a busy machine. Those cores were full and the loops were not, so this does not show a root's limit.
+
+| | Settled a second | The cash root's leader, µs a trade on its loop | Its followers |
+|---|---|---|---|
+| `209e52e2`, one run | 22,500 | 12.8 | 8.9; 9.5 |
+| `f3179b2f`, two runs | 28,500; 29,000 | 10.0; 9.5 | 6.3 to 6.7 |
+
+That is about 1.3 times as many, and the aim was 1.65. A leader still sends about 1,200 bytes a trade.
+
+In one short profile, applying was 60% of the leader's loop, and reading and checking pages of history for the keeper's base was 4%. That could move to another thread.
+A lone root also runs with the compiler's [limits for a cold start](cold-starts.md), which cost about a tenth once it is warm.
+
 ## What is left
 
 Each row took one part out altogether.
@@ -56,3 +70,5 @@ At their limit the loops are only 70 to 83% busy. To see why on four cores, appl
 
 We guessed that the leader stops and waits. It applies all eight entries in flight at once, proposes nothing meanwhile, and then idles until the next has reached the disks.
 With [slices](../experiments/leaders-slices) it proposed between entries. That settled 16,900 a second against 16,200, in one run each, and the shares did not move. It is not shipped.
+
+The refunds at the limit are not traced. `root-load` now counts them by leg, and the few that we saw were all bids. From the code: an entry takes from each link in turn, so a busy bank's queue falls behind a quiet one's, and a bid waits only 250 ms for its seller. Real children's pings lengthen that wait, and their parties try again. The mocks do neither.
