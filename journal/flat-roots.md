@@ -1,6 +1,6 @@
 # Cheaper roots
 
-**Decision: a venue keeps everything in its relay's records, and has no table or timer of its own for a usual trade.** With [the hubs' savings](flat-hubs.md), the cash root applies a trade in 0.66 of the time that `209e52e2` takes, and the depository in 0.70. A prototype had reached 0.38 and 0.42, so that aim is missed.
+**Decision: a venue keeps everything in its relay's records, and has no table or timer of its own for a usual trade.** With [the hubs' savings](flat-hubs.md), the cash root applies a trade in 0.66 of the time that `209e52e2` takes, and the depository in 0.70, when their entries are replayed. `race --roots` against 0.5.0 gives 0.75 and 0.71. A prototype had reached 0.38 and 0.42, so that aim is missed.
 
 ## The problem
 
