@@ -9,6 +9,7 @@ import static org.tidewater.ledger.command.Status.SETTLED;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,6 +24,7 @@ import org.tidewater.ledger.admission.Pacer;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
@@ -260,6 +262,32 @@ class PacingTest {
     assertThat(alpha.wouldPutOff(batch, net.nowMillis, new Pacer.Ahead(300, 0)).stream()).isEmpty();
     assertThat(alpha.wouldPutOff(batch, net.nowMillis, new Pacer.Ahead(600, 0)).stream())
         .containsExactly(0);
+  }
+
+  @Test
+  void aBusyHostPutsOffTheHighestRanksBeforeItMustGiveUpWholeBatches() {
+    Cards.add(net, "alpha", Cards.of("beta", 1, "BETAGB2L"));
+    List<Command.Instruct> batch =
+        IntStream.range(0, 100)
+            .mapToObj(n -> new ByName(new CommonId("t" + n), 0, 0, 0))
+            .map(id ->
+                request(
+                    new Reference(id.commonId().value()),
+                    sale(600_000).named(new PartyNames(null, new PartyName("beta"), id))))
+            .toList();
+    LongFunction<List<Integer>> putOffAt =
+        millis ->
+            net
+                .ledgers
+                .get("alpha")
+                .wouldPutOff(batch, net.nowMillis, new Pacer.Ahead(0, 0, millis))
+                .stream()
+                .boxed()
+                .toList();
+
+    assertThat(putOffAt.apply(800)).isEmpty();
+    assertThat(putOffAt.apply(1_100)).hasSizeBetween(20, 40).isSubsetOf(putOffAt.apply(1_500));
+    assertThat(putOffAt.apply(1_900)).hasSize(100);
   }
 
   @Test

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WorkBudgetTest {
   private final WorkBudget budget = new WorkBudget();
@@ -20,6 +22,24 @@ class WorkBudgetTest {
     assertThat(birch.admits(1_000, 0)).isFalse();
     budget.endTurn(0, 999);
     assertThat(woken).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 1", "200, 2", "5000, 3"})
+  void aHostWhoseEntriesTakeLongToConfirmHasMoreUnderWay(long tookMillis, int batches) {
+    long now = 0;
+    for (int index = 1; index <= 200; index++) {
+      alder.proposed(index, 1, 0, now);
+      now += tookMillis;
+      alder.confirmed(index, now);
+    }
+
+    int admitted = 0;
+    while (birch.admits(1_000, now)) {
+      admitted++;
+    }
+
+    assertThat(admitted).isEqualTo(batches);
   }
 
   @Test
