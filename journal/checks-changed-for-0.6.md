@@ -1,8 +1,8 @@
 # Checks that were changed for 0.6.0
 
-[Epochs](epochs.md) and the new rules for cards and for reopening changed many older checks. A check may be replaced only by one as strict, or deleted only if its rule is gone.
+[Epochs](epochs.md), the new rules for cards and for reopening, and link level 3 changed many older checks. A check may be replaced only by one as strict, or deleted only if its rule is gone.
 
-These verdicts are a model's reading of the diff from `6aef3980` to `efbfb646`. That model wrote none of the changes. It ran only what is [listed below](#what-was-run). "Scripts" are tests on real processes that are kept outside this repository.
+These verdicts are a model's reading of the diffs from `6aef3980` to `efbfb646`, and from `209e52e2` to `fa25cf80`. That model wrote none of the changes. It ran only what is [listed below](#what-was-run). "Scripts" are tests on real processes that are kept outside this repository.
 
 ## Weaker
 
@@ -10,8 +10,8 @@ These verdicts are a model's reading of the diff from `6aef3980` to `efbfb646`. 
 
 | Check | What it now lets through | Remedy |
 |---|---|---|
-| Script `cancelled-purchase-takes-legs`, `QuarantineTest`'s rivals, and the simulator's replaced instructions | The cancelled purchase used to come first, and did not settle. Now it is claimed last, or never. If a desk claims its whole file in order, the cancelled one settles, in its own account, and the true one is refused. That was seen on real processes | Let the operator choose, or bind the legs to the purchase that settled. It is now [an open bug](bugs/first-claim-takes-legs.md), with an expected failure |
-| The look-alike cases of `QuarantineTest`, `RebuildByNameTest` and `RebuildSweepsTest` | A guess or an unmarked trade that had settled was held if it came again with a later deadline. Now it is a new trade. An unmarked purchase is also told that it has nothing to claim, so its desk has cause to instruct it anew | Say in that answer that suspense has legs of the same size. The unmarked purchase is now [an open bug](bugs/unmarked-purchase-is-not-found.md), with an expected failure. The later deadline has neither |
+| Script `cancelled-purchase-takes-legs`, `QuarantineTest`'s rivals, and the simulator's replaced instructions | The cancelled purchase used to come first, and did not settle. Now it is claimed last, or never. `ClaimTest` claims it first again. It still takes the legs if the parent lost the same span, or 0.5.0 made the lock | That part is [an open bug](bugs/first-claim-takes-legs.md), with an expected failure. Have the script and the simulator claim in both orders |
+| `PactTest.oneThatHasPledgedWaitsForItsPartnerOrAnOperator` | It is new, and demands a stall that 0.5.0 did not have. A live replica that hears no receipts closes its connections, so its peers make [a pact](pact.md#the-price). If one of them dies before the third is heard again, two live replicas of three wait for a vouch | Pledge only once a dial is refused, or list it as a known issue |
 
 ### The check sees less
 
@@ -20,15 +20,17 @@ These verdicts are a model's reading of the diff from `6aef3980` to `efbfb646`. 
 | Script `cancelled-sale-takes-guess` | The cancelled sale is now claimed last, so a fault in the other order would pass. There is none today: claimed first, it got `not_found` | Claim it first |
 | `RunbooksTest`, two restores | Waiting trades had 60 s, and have the test's whole 300 s. The old limit also timed a dozen JVMs' starts, which nothing promises. But a ledger that takes minutes to go on after its restore now passes | Keep 300 s, and demand that waiting trades settle within 15 s of the ledger's reopening |
 | `Trust.explains` and `NightShift.EXPECTED` | `unproved_start` is excused in every seed. Seeds had just caught a false one, and the commit that mended it added the excuse | Excuse it only at a ledger whose replicas have all restarted |
-| `MatchJudge.judgeCancelled` | In any seed, a side may end cancelled unasked if the other has expired. Nothing moves. It excuses [an open bug](bugs/early-expiry-cancels-other-side.md) | Done: the bug is mended, and the excuse is gone |
-| `LostBooks`: a root on old disks | Such a root may answer old requests before its rebuild, if its disks lack no answer. Its own instructions may then settle though they had never locked. This was added after seed 9700037 failed, for [an open bug](bugs/old-root-serves-beside-child-ahead.md) that gives a wrong answer. A false outcome still fails a seed | Done as far as it can be. The excuse is left only for a root that [no child could show a seal](root-seal.md#what-is-left) |
+| `LostBooks`: a root on old disks | Such a root may answer old requests before its rebuild, if its disks lack no answer. The excuse is left for a root that [no child could show a seal](root-seal.md#what-is-left). Any cut link, killed leader or lost neighbour counts, even if another child could speak. A false outcome still fails a seed | Ask whether the children that saw the settlement could speak. Give the known issue an expected failure, since both of its old ones now pass |
 | `LostBooks`: bookmarks | Half its seeds had none, so old disks served until a link gave them away. Now all have them. An excuse went too, but that way into a rebuild is drawn far less | Draw it again, and excuse only the answers given before the loss was noticed |
 | `LostBooks`: a second loss | A ledger that was once restored always comes back from a backup the second time, never from old disks or a late keeper | Draw those too |
-| `LostBooks`: both roots | After they were lost together, neither goes back to the same backup. The draw is new, and it avoids [an open bug](bugs/second-loss-suspends-the-receiver.md) | Done: the bug is mended, and the exception is gone |
-| Pinned seeds 260, 329, 338, 70288 and 7003562 | The draws have changed, so they may no longer reach the bugs that they are named for | Plant each old bug and pin a seed that catches it, or write the case out |
+| Pinned seeds 260, 329, 338, 70288 and 7003562 | The draws have changed, and again with slow keepers and each host's load. So they may no longer reach the bugs that they are named for | Plant each old bug and pin a seed that catches it, or write the case out |
 | `ChannelTest`'s property, and two of its cases | It no longer rotates cards, and a rebuild may restart a pair any number of times. `TrunkTest` rotates, but demands only that all arrives in the end | Rotate again, demand order and no repeat between restarts, and bound the restarts |
 | `FundsMailTest`'s property | It waits 300 ms after the cards are exchanged, so no parcel overtakes a JOIN | Drop the wait, and allow that one restart |
 | `QuarantineTest.theAlarmOfARestoreUnderTheLastReleaseIsNoQuarantine` | Deleted, though `OldQuarantine` still has its rule. A mistake there would end the open work of books from 0.4.0 that bear an old alarm | A case in `OldQuarantineTest` |
+| Privacy's twin runs | Shared beats, and a loop's naps, now follow the machine's load. The simulator draws that load at random, so that it never depends on the work. The twins therefore cannot show whether two splits cost enough to move a beat | Measure it on real processes, with two splits on a machine that is over 55% busy |
+| `ChannelTest.aFullQueueSaysSoAndALongRunCostsFewExtraNotes` | It failed with wide notes, and got more time. A sender had to hear of all its room within 300 ms, and now has 1.8 s. The bodies must still arrive within 300 ms | Demand at 300 ms that all but the last 64 are acknowledged |
+| `MatchedControlsTest.aSaleThatBothCancelledAcrossANewCardIsNotGivenToTheNextPurchase` | One custodian is held at level 2, so that the test can come between two bodies. Nothing runs the case on a route of level 3 | Run it at both levels |
+| `SlowParts` and `SlowPartsTest` | Both are new, and were loosened after they failed. The stage allows a wait of 10 s for 5, since thin links at every leader gave 6.7 s. The test bounds the median of 20 waits, and not each. Deadlines and settlement are demanded as before | Allow 10 s only for that fault, and bound every wait that avoids the slow follower |
 
 ## As strict, or stricter
 
@@ -59,6 +61,22 @@ These verdicts are a model's reading of the diff from `6aef3980` to `efbfb646`. 
 | `OverloadTest`, `OverloadByNameTest` | Stricter | Each expected failure there has a bound beside it |
 | `AmendmentsTest`, `MatchedControlsTest`, `DeskByNameTest`, `Sese023Test`, `LookUpTest`, `MarksTest`, `ReleaseIT` | As strict, or stricter | Expected failures became plain tests, or a demand was added |
 | The other tests of rebuilds, `Rig`, `TestNetwork` | As strict | They claim where they sent again, and demand the same balances |
+| `ClaimTest`, `RebuildByNameTest`, `RebuildTwiceTest`, `DeniedMatchTest`, `RestoredTogetherTest`, three cases of `OverloadTest` and `OverloadByNameTest` | Stricter | Expected failures became plain tests, with their loads unchanged. Two of them demand `in_suspense` under another refusal's name, or in place of the wrong `not_found` |
+| `MatchJudge.judgeCancelled`, `MatchJudgeTest`, and `LostBooks` after both roots were lost | Stricter | Two excuses went with their bugs |
+| `RebuildJudge.hadLockedBy` | As strict | It was changed after seed 109 failed, and the oracle was wrong. A keeper may hold an entry that no replica had applied, which it allowed only for trades. A move is excused only if it finished before the blow |
+| `Disasters.failKeeper`, `SimulatedVault`, `OneWayWire`, `HostProcess` | Stricter | New faults, and none went. Each older fault of a keeper is drawn an eighth less often |
+| `CoverTest`'s count of swaps | As strict | 200 for 50, by the new beat. It is still exact, and equal with and without work |
+| `PaceTest` | As strict | A load of 79% gives the old beat, and the same counts are demanded |
+| `LevelsTest`, `SwitchTest` | As strict | The same demands, one level higher. One case now switches to the first level in earnest |
+| `TradeTest`, `BidTest`, `Office` | As strict | They pass over SPEAKS, and demand the same other messages. `TradeBudgetTest` would count one that came with every trade |
+| `TrunkTest.aBoxDoesNotShowWhenItsPairLastSpoke` | As strict | Eight floods make about as many notes as one did |
+| `LostRowsTest.aReferenceIsNoFormula` | Stricter | It expected the bug. The file must still be guarded, and must now read back the same |
+| `holding.pml` | Stricter | Any number of restarts, for one. It now assumes that a starter rejoins at the newest term |
+| `mailbox.pml`, `keeper.pml` | As strict | Every older search stays, with the same verdict. `mailbox.pml` has the new rule for grants, but not the gathering of bodies or the prompt answer to 64 |
+| 21 planted bugs | As strict | Each follows its code, and plants the same fault. `lock-while-held`, `decline-while-paying` and `take-notes-in-any-order` were written anew. Two others have new seeds |
+| `bench` | As strict | No check changed, and it keeps the logs of more runs. Its driver has 16 batches in flight for 2, and its warm-up has changed. So compare builds only under one driver |
+| `race` | As strict | It compares the same outcomes. Its times now leave out the collector |
+| `RunbooksTest`'s warning, `SweepTest`, `BookTest`, `RanksTest`, `ScriptedReplica` and other fixtures | As strict | Only words, signatures and packages |
 
 ## The rule is gone
 
@@ -71,11 +89,19 @@ These verdicts are a model's reading of the diff from `6aef3980` to `efbfb646`. 
 | Most of `TakersDateTest`, `dates.pml`, a case each of `AgreedTermsTest` and `DatedTrades` | An issuer learns its taker's date. The refusal in its place is tested |
 | Cases of `OrderCodecTest`, `NamedPartiesTest`, `DatesInZonesTest` and `.ci/check-upgrade`, and `SpacedReferencesTest` | A copy of a request that 0.4.0 or earlier took gets its first answer. It is now refused, and the changelog gives the step |
 | Cases of `MatchingTest`, `DeskByNameTest` and `ConsoleMatchingTest` | A desk sees a near miss, and buyers stop bidding when sellers are late |
+| A case of `IsoLinkTest` | A file may not mix instructions and cancels. A bad instruction must still stop the whole file |
 
 ## The promises
 
-None in `docs/start/promises.md` is weaker. Two are stronger, and one limit went with the quarantine.
+Up to `efbfb646`, none in `docs/start/promises.md` became weaker. Two are stronger, and one limit went with the quarantine.
 The page lacks two new limits: what was open in the backup ends as `lost`, and an instruction that waits for its claim has no deadline.
+
+Since then promise 3 allows more restarts, and two others have lost something:
+
+- **Privacy has a new limit, which was accepted for speed.** Response time hints at how busy a ledger's machine is. Nobody has measured how much that shows.
+- **Promise 2 has an exception that the page does not state.** It is the pact's stall, above.
+
+The known issues gained no row in place of a fix. Each reworded row is narrower than those that it replaces.
 
 ## What was run
 
@@ -85,4 +111,4 @@ The page lacks two new limits: what was open in the backup ends as `lost`, and a
 | The new `released-payment-locks-for-revoked-firm`, once, on 0.5.0 | It fails there, with 14 attempts, so it still shows the old bug |
 | The test classes of `3f4b1993` against the logs of one whole `.ci/run` | All 422 ran. The three `WriteSamples` are tools, and did not |
 
-Every other verdict is from reading alone. No other replaced script was seen to fail on its old bug. The changes to the outside check's main stage were only read, and their author had not run them.
+Every other verdict is from reading alone. No other replaced script was seen to fail on its old bug. The changes to the outside check's main stage were only read, and their author had not run them. Nothing was run for the diff from `209e52e2`.

@@ -67,4 +67,16 @@ A run takes 80 to 100 s. The times still move by half with the machine, so only 
 
 ## Verdicts on raised budgets
 
-None so far.
+### Link level 3 and the lock's code
+
+A model that wrote none of these changes judged them. It matched each rise to the bytes of a message, and did not take the changes out one at a time. Figures are for a trade, at one replica.
+
+| Rise | Cause | Verdict |
+|---|---|---|
+| By name and by ticket: institutions send 8 more bytes, and hubs log them | Each of the two locks bears [its instruction's code](bugs/first-claim-takes-legs.md) | Needed. It mends a wrong answer, and only the parent can give it back after a loss |
+| By name and by ticket: hubs send 16 more bytes, and institutions log them | Each of the two SETTLEDs of cash bears [the root's seal](root-seal.md) | Needed. It mends a wrong answer, and either party may be the only witness left |
+| By ticket: 8 more bytes are sent by institutions and hubs, and logged by hubs and the depository | The lock of shares bears [the seller's tag](the-sellers-tag.md). A link now offers its level at its first use, where it had waited for a seller by name | Accepted. A sealed RESTATED needs level 3 on any link, and that includes level 2. Without the tag, a hop could tell tickets from names. Any route with a seller by name paid this already |
+| With no id: 0.028 more entries at institutions, and 0.106 at the depository | Probably the timer on which a channel gathers its bodies | Accepted. Hubs and the cash root lose 0.123, and inputs fall by 22% at institutions and 43% at the depository |
+| By ticket: each root has 0.004 more inputs, 0.003 more entries, and under 0.2 more bytes. Institutions log 0.3 to 0.4 bytes more than the rows above explain, and hubs send 0.04 more | Not traced | Accepted. None is above 0.1%, or can be a cost of each trade |
+
+Allocation fell in every tier, by 15% to 35%. Those budgets, and the others with no id, are to be lowered.
