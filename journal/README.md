@@ -145,6 +145,7 @@ was first written down there, from a run on that code or on code shortly before 
 | **The checks** | |
 | [Carrying notes](mailbox.md) | How do two counterparties talk through hubs that must not learn who they are? |
 | [Cheaper names](cheaper-names.md) | What does a trade by name cost beyond a ticket? |
+| [Wide notes](wide-notes.md) | How do bodies share a note, and which cipher seals it? |
 | [A meter for the plain trade](meter.md) | How is a fix kept from making every trade dearer unseen? |
 | [The simulator](simulator.md) | Do its faults reach the dangerous states, and would its oracle notice? |
 | [Chaos runs](chaos.md) | How are real processes judged from what clients saw? |
