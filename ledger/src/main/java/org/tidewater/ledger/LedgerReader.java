@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.Credentials;
+import org.tidewater.ledger.admission.Pacer;
 import org.tidewater.ledger.archive.FinishedListing;
 import org.tidewater.ledger.audit.Export;
 import org.tidewater.ledger.command.Abridgement;
@@ -32,6 +33,7 @@ import org.tidewater.ledger.liquidity.PausePolicies;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.oversight.Proposals;
 import org.tidewater.ledger.posting.AccountHistory;
+import org.tidewater.ledger.posting.LostSpans;
 import org.tidewater.ledger.posting.Postings;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.rulebook.Rulebook;
@@ -39,7 +41,6 @@ import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.FrozenTape;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
-import org.tidewater.ledger.trade.Pacer;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.ledger.view.Directory;
@@ -125,6 +126,9 @@ public interface LedgerReader {
   Recovery recovery();
 
   Loss loss();
+
+  /** Of every loss that these books have been through. */
+  LostSpans lostSpans();
 
   OldInstructions oldInstructions();
 

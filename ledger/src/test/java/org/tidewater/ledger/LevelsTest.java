@@ -5,6 +5,7 @@ import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
@@ -22,6 +23,7 @@ import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Ticket;
+import org.tidewater.protocol.value.Tree;
 
 /** Ledgers of two releases, of which the later has a kind of transfer that the earlier lacks. */
 class LevelsTest {
@@ -136,45 +138,67 @@ class LevelsTest {
 
   @Test
   void aLedgerCanGoBackFromALevelThatNoNeighbourSpeaks() {
-    net.upgrade(speaking(3), "alpha");
+    net.upgrade(speaking(4), "alpha");
     promise("alpha", "cust1");
-    assertThat(whyAlphaCannotGoBackTo(2)).isNull();
+    assertThat(whyAlphaCannotGoBackTo(3)).isNull();
 
-    net.upgrade(speaking(3), "cust1");
+    net.upgrade(speaking(4), "cust1");
     promise("cust1");
-    assertThat(levels("cust1").with(ALPHA)).as("alpha has only offered it").isEqualTo(2);
-    assertThat(whyAlphaCannotGoBackTo(2)).isNull();
+    assertThat(levels("cust1").with(ALPHA)).as("alpha has only offered it").isEqualTo(3);
+    assertThat(whyAlphaCannotGoBackTo(3)).isNull();
 
     promise("alpha");
-    assertThat(levels("cust1").with(ALPHA)).isEqualTo(3);
-    assertThat(whyAlphaCannotGoBackTo(2)).contains("cust1", "level 3");
+    assertThat(levels("cust1").with(ALPHA)).isEqualTo(4);
+    assertThat(whyAlphaCannotGoBackTo(3)).contains("cust1", "level 4");
   }
 
   @Test
   void itPromisesNoMoreThanItsNeighbourSpeaks() {
-    net.upgrade(speaking(4), "alpha");
-    net.upgrade(speaking(3), "cust1");
-    promise("alpha", "cust1");
-    assertThat(List.of(levels("cust1").with(ALPHA), levels("alpha").with(CUSTODIAN)))
-        .containsOnly(3);
-    assertThat(whyAlphaCannotGoBackTo(3)).isNull();
-
+    net.upgrade(speaking(5), "alpha");
     net.upgrade(speaking(4), "cust1");
-    assertThat(levels("cust1").with(ALPHA)).isEqualTo(3);
     promise("alpha", "cust1");
     assertThat(List.of(levels("cust1").with(ALPHA), levels("alpha").with(CUSTODIAN)))
         .containsOnly(4);
+    assertThat(whyAlphaCannotGoBackTo(4)).isNull();
+
+    net.upgrade(speaking(5), "cust1");
+    assertThat(levels("cust1").with(ALPHA)).isEqualTo(4);
+    promise("alpha", "cust1");
+    assertThat(List.of(levels("cust1").with(ALPHA), levels("alpha").with(CUSTODIAN)))
+        .containsOnly(5);
   }
 
   @Test
   void aRouteRisesOnlyOnceItsLevelIsPromised() {
     String[] route = {"M", "C", "cust1", "bank1", "alpha"};
-    net.upgrade(speaking(3), route);
-    assertThat(levels("alpha").route()).isEqualTo(2);
+    net.fund("alpha", EURO, 1);
+    net.buy("beta", net.sell("alpha", 40, 1_000));
+    net.run();
+    net.upgrade(speaking(4), route);
+    assertThat(levels("alpha").route()).isEqualTo(3);
 
     promise(route);
 
-    assertThat(levels("alpha").route()).isEqualTo(3);
+    assertThat(levels("alpha").route()).isEqualTo(4);
+  }
+
+  @Test
+  void aLinkThatHasNotMovedCarriesNoOffer() {
+    TestNetwork fresh = TestNetwork.standard();
+    fresh.fund("alpha", SHARE, 1);
+
+    assertThat(fresh.ledgers.get("alpha").levels().with(CUSTODIAN)).isEqualTo(3);
+    assertThat(fresh.hops).noneMatch(hop -> hop.toString().matches(".*(beta|gamma|bank).*"));
+  }
+
+  @Test
+  void aBankOfTheFirstLevelHoldsBackOnlyItsOwnTree() {
+    String[] shares = {"M", "C", "cust1", "alpha", "fund1"};
+    net.upgrade(speaking(3), shares);
+
+    assertThat(Stream.of(Tree.values()).map(levels("alpha")::route)).containsExactly(3, 1);
+    assertThat(levels("fund1").carriesSellersTags()).isTrue();
+    assertThat(net.sell("alpha", 40, 1_000).ticket().level()).isEqualTo(1);
   }
 
   @Test

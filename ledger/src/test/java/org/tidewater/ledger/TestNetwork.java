@@ -90,6 +90,11 @@ final class TestNetwork {
   /** What each message has become by the time that it arrives. */
   Function<Hop, Message> tamper = Hop::message;
 
+  /** The hops but for SPEAKS, which follows each link's first use. */
+  List<Hop> work() {
+    return hops.stream().filter(hop -> !(hop.message() instanceof Message.Speaks)).toList();
+  }
+
   /** Rows of "name securities-parent cash-parent", with "-" for none, below the roots M and C. */
   TestNetwork(Limits limits, String... rows) {
     this(Rules.UNSTAMPED, limits, rows);

@@ -35,6 +35,7 @@ import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -140,7 +141,8 @@ public final class Searches {
     LedgerName parent = requireNonNull(parentIn(leg.leg().tree()));
     sendIfOpen(
         parent,
-        leg.restated(Scopes.forParent(context.config(), scope), context.levels().with(parent)));
+        leg.restated(
+            Scopes.forParent(context.config(), scope), Seal.NONE, context.levels().with(parent)));
   }
 
   /** Its instruction has ended. */
@@ -221,10 +223,12 @@ public final class Searches {
     return true;
   }
 
-  /** The parent has handed this leg down, and it is in suspense. Says whether it was sought. */
+  /** The parent has handed this leg down. Says whether it was sought. */
   boolean found(Settlement leg) {
     boolean wasSought = open.containsKey(leg.attempt().hash());
     noteStray(leg, HolderCode.UNKNOWN);
+    // It may have gone straight to the child that awaited it.
+    strays.removeIfPlaced(leg);
     heardOf(leg.attempt().hash(), seek -> isLike(leg, seek));
     HashLock offer = offers.get(suspense.marks().markIn(leg).version());
     if (offer != null) {

@@ -73,7 +73,7 @@ class MatchJudgeTest {
             null,
             match,
             SettlementDate.NONE,
-            false);
+            null);
     return new View(new LedgerName(ledger), shown, status == Status.CANCELLED);
   }
 
@@ -114,7 +114,7 @@ class MatchJudgeTest {
   }
 
   @Test
-  void orByTheDenialOfASideThatHasExpired() {
+  void norByTheDenialOfASideThatHasExpired() {
     Instruction sale = sale(Status.CANCELLED).instruction();
     Match match = new Match(sale.match().agreed(), false, true, 0, 0, null);
     Instruction shown =
@@ -131,9 +131,10 @@ class MatchJudgeTest {
             null,
             match,
             SettlementDate.NONE,
-            false);
+            null);
     View denied = new View(new LedgerName("alice"), shown, false);
-    MatchJudge.judgeCancelled(denied, List.of(purchase("bob", PRICE, Status.EXPIRED)));
+    assertBroken(
+        () -> MatchJudge.judgeCancelled(denied, List.of(purchase("bob", PRICE, Status.EXPIRED))));
     assertBroken(
         () -> MatchJudge.judgeCancelled(denied, List.of(purchase("bob", PRICE, Status.PENDING))));
   }
