@@ -29,6 +29,7 @@ final class Applier {
 
   List<Result> applyAll(long timeMillis, List<Command> commands) {
     parts.context.renewErrands();
+    parts.context.memory().measureAnew();
     long visits = parts.book.visits();
     Inputs inputs = new Inputs(timeMillis, commands, parts);
     List<Result> results = new ArrayList<>(commands.size());
@@ -68,6 +69,7 @@ final class Applier {
       parts.context.runErrands();
       parts.parties.runTimers();
       parts.counterparties.runTimers();
+      parts.reception.pools().runTimers();
       parts.context.runErrands();
     }
     Result result = Result.DONE;

@@ -22,6 +22,7 @@ import org.tidewater.ledger.command.Allegement;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Pooling;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
@@ -55,6 +56,7 @@ import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
+import org.tidewater.ledger.view.Change;
 import org.tidewater.ledger.view.Directory;
 import org.tidewater.ledger.view.Events;
 import org.tidewater.ledger.view.Exposure;
@@ -138,7 +140,7 @@ public final class Ledger implements StateMachine {
 
   @Override
   public long digest() {
-    return parts.digest.value() ^ parts.context.settingsDigest();
+    return parts.digest.value() ^ parts.context.settingsDigest() ^ parts.parties.feeds().digest();
   }
 
   @Override
@@ -149,7 +151,7 @@ public final class Ledger implements StateMachine {
   @Override
   public long nextTimerMillis() {
     return Math.min(
-        parts.nextWorkMillis(),
+        Math.min(parts.nextWorkMillis(), parts.reception.pools().nextTimerMillis()),
         Math.min(parts.archive.nextTimerMillis(), parts.journal.nextTimerMillis()));
   }
 
@@ -347,6 +349,11 @@ public final class Ledger implements StateMachine {
   }
 
   @Override
+  public Supplier<Map<ClientId, List<Instruction>>> waitingParts() {
+    return parts.reception.pools().waitingParts();
+  }
+
+  @Override
   public List<Allegement> allegements(long after, int limit) {
     return parts.parties.naming().matching().allegements().page(after, limit);
   }
@@ -394,7 +401,8 @@ public final class Ledger implements StateMachine {
 
   @Override
   public @Nullable Instruction inFull(ClientId client, Instruction brief, Subtree viewer) {
-    if (brief.order().weight() == 1) {
+    // A look-up of a pool's part lists only that part, however small its block is.
+    if (brief.order().weight() == 1 && !Pooling.isGathered(brief.order())) {
       return explain(client, brief, viewer);
     }
     Instruction whole = parts.reception.lookUp(client, brief.reference(), Abridgement.NONE);
@@ -504,6 +512,16 @@ public final class Ledger implements StateMachine {
     Map<Series, FrozenTape> tapes = parts.archive.tapes();
     tapes.put(Series.POSTINGS, parts.journal.freeze().tape());
     return tapes;
+  }
+
+  @Override
+  public Change.Page changes(ClientId client, long after, int limit) {
+    return parts.parties.feeds().after(client, after, limit);
+  }
+
+  @Override
+  public long newsCount() {
+    return outcomeCount() + parts.parties.feeds().added();
   }
 
   @Override

@@ -1,9 +1,5 @@
 package org.tidewater.ledger;
 
-import static org.tidewater.ledger.relay.RecordLookahead.Use.ADD;
-import static org.tidewater.ledger.relay.RecordLookahead.Use.POST;
-import static org.tidewater.ledger.relay.RecordLookahead.Use.READ;
-
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.HoldingLookahead;
@@ -20,9 +16,6 @@ import org.tidewater.ledger.table.Digests;
 import org.tidewater.ledger.trade.PartyLookahead;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageView;
-import org.tidewater.protocol.value.Attempt;
-import org.tidewater.protocol.value.Cutoff;
-import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Tree;
 
@@ -35,7 +28,6 @@ import org.tidewater.protocol.value.Tree;
 final class Lookahead {
   private final long nowMillis;
   private final Context context;
-  private final boolean isRoot;
   private final @Nullable VenueLookahead venue;
   private final @Nullable RecordLookahead securities;
   private final @Nullable RecordLookahead cash;
@@ -55,21 +47,26 @@ final class Lookahead {
     this.mostInputs = mostInputs;
     nowMillis = Math.max(timeMillis, context.nowMillis());
     Role role = context.config().role();
-    isRoot = role.isRoot();
+    boolean isRoot = role.isRoot();
     // An input names one record in each tree, and at a root both ends of a lock.
     int most = isRoot ? 2 * mostInputs : mostInputs;
     holdings = parts.book.lookahead(most);
     boxes = role.isIn(Tree.CASH) ? null : parts.counterparties.mailbox().lookahead(mostInputs);
     venue =
         isRoot
-            ? parts.trees.venue(role.isIn(Tree.CASH) ? Tree.CASH : Tree.SECURITIES).lookahead(most)
+            ? parts
+                .trees
+                .venue(role.isIn(Tree.CASH) ? Tree.CASH : Tree.SECURITIES)
+                .lookahead(holdings, mostInputs)
             : null;
     securities =
-        role.isIn(Tree.SECURITIES)
-            ? parts.trees.relay(Tree.SECURITIES).lookahead(holdings, venue, most)
+        role.isIn(Tree.SECURITIES) && !isRoot
+            ? parts.trees.relay(Tree.SECURITIES).lookahead(holdings, most)
             : null;
     cash =
-        role.isIn(Tree.CASH) ? parts.trees.relay(Tree.CASH).lookahead(holdings, venue, most) : null;
+        role.isIn(Tree.CASH) && !isRoot
+            ? parts.trees.relay(Tree.CASH).lookahead(holdings, most)
+            : null;
     parties = role == Role.INSTITUTION ? parts.parties.lookahead(holdings, most) : null;
   }
 
@@ -83,7 +80,7 @@ final class Lookahead {
 
     sum += securities == null ? 0 : securities.loadRows();
     sum += cash == null ? 0 : cash.loadRows();
-    sum += venue == null ? 0 : venue.run();
+    sum += venue == null ? 0 : venue.load();
     sum += holdings.loadNames();
 
     sum += securities == null ? 0 : securities.findHolders(parties);
@@ -130,82 +127,39 @@ final class Lookahead {
     }
     parties.instruction(request, order, hash);
     Split gets = order.gets();
-    if (gets != null) {
-      receiver(gets.asset().tree(), hash, ADD);
+    RecordLookahead receiving = gets == null ? null : in(gets.asset().tree());
+    if (receiving != null) {
+      receiving.ownExpect(hash);
     }
-    if (order.mayBid()) {
-      Cutoff cutoff = context.ladder().bidCutoff(nowMillis, order.deadline());
-      payment(Tree.CASH, new Attempt(hash, cutoff), ADD);
+    if (order.mayBid() && cash != null) {
+      cash.ownLock(hash, context.ladder().bidCutoff(nowMillis, order.deadline()).epochMillis());
     }
   }
 
   void note(Link sender, MessageView message) {
-    RecordLookahead records = in(message.tree());
-    if (records == null) {
-      return;
-    }
-    HashLock hash = message.hash();
-    switch (message.type()) {
-      case EXPECT -> records.receiver(hash, ADD);
-      case LOCK -> lock(sender, message, records);
-      case READY, LOCKED -> answeredByLock(message, records);
-      case CLAIM, WITHDRAW, GONE, DECLINE -> records.receiver(hash, READ);
-      case SETTLED, REFUNDED -> {
-        if (message.direction() == Direction.OUT) {
-          records.payment(hash, message.cutoffMillis(), POST);
-        } else {
-          records.receiver(hash, POST);
-        }
-      }
-    }
-  }
-
-  /** A trade's MATCHED has further to come than its CLAIM, so that is what decides it. */
-  void note(Link sender, Message message) {
-    if (isRoot && message instanceof Message.Matched shares) {
-      decide(Tree.CASH, shares.attempt());
-    } else if (isRoot && message instanceof Message.Decided decided) {
-      decide(Tree.SECURITIES, decided.attempt());
-    } else if (message instanceof Message.Wanted buyer) {
-      receiver(Tree.CASH, buyer.hash(), READ);
-    } else if (boxes != null && message instanceof Message.Mail mail) {
-      boxes.note(sender, mail);
-    }
-  }
-
-  private void lock(Link sender, MessageView lock, RecordLookahead records) {
-    records.payment(lock.hash(), lock.cutoffMillis(), ADD);
-    records.omnibus(sender, lock.asset());
     if (venue != null) {
-      venue.noteLock(lock);
-      records.receiver(lock.hash(), READ);
+      venue.note(sender, message);
+    }
+    RecordLookahead records = in(message.tree());
+    if (records != null) {
+      records.note(sender, message);
+    }
+    if (parties != null && securities != null && asksForShares(message)) {
+      securities.ownLock(message.hash(), message.cutoffMillis());
     }
   }
 
   /** A seller answers READY and LOCKED, which come down the cash tree, by locking its shares. */
-  private void answeredByLock(MessageView message, RecordLookahead records) {
-    records.receiver(message.hash(), READ);
-    if (message.tree() == Tree.CASH && securities != null) {
-      securities.payment(message.hash(), message.cutoffMillis(), ADD);
-    }
+  private static boolean asksForShares(MessageView message) {
+    return message.tree() == Tree.CASH
+        && (message.type() == MessageView.Type.LOCKED || message.type() == MessageView.Type.READY);
   }
 
-  private void decide(Tree tree, Attempt attempt) {
-    payment(tree, attempt, POST);
-    receiver(tree, attempt.hash(), POST);
-  }
-
-  private void receiver(Tree tree, HashLock hash, RecordLookahead.Use use) {
-    RecordLookahead records = in(tree);
-    if (records != null) {
-      records.receiver(hash, use);
-    }
-  }
-
-  private void payment(Tree tree, Attempt attempt, RecordLookahead.Use use) {
-    RecordLookahead records = in(tree);
-    if (records != null) {
-      records.payment(attempt, use);
+  void note(Link sender, Message message) {
+    if (boxes != null && message instanceof Message.Mail mail) {
+      boxes.note(sender, mail);
+    } else if (venue != null) {
+      venue.note(message);
     }
   }
 

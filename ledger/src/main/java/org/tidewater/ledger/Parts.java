@@ -109,6 +109,7 @@ final class Parts {
         + counterparties.heapBytes()
         + reception.proposals().heapBytes()
         + reception.credentials().heapBytes()
+        + reception.pools().heapBytes()
         + archive.heapBytes();
   }
 
@@ -152,7 +153,8 @@ final class Parts {
             archive.sections(),
             journal.sections(),
             List.of(context.seals().ticketMarks(), suspense.section(), lostWork.section()),
-            rebuild.sections())
+            rebuild.sections(),
+            List.of(reception.pools().section(), parties.feeds().section()))
         .flatMap(List::stream)
         .toList();
   }
@@ -166,8 +168,8 @@ final class Parts {
     parties.allocator().changed(account, asset);
   }
 
-  private void posted(Account account, Asset asset, long amount, Cause cause) {
-    journal.post(account, asset, amount, cause);
+  private void posted(Account account, Asset asset, long amount, long balance, Cause cause) {
+    journal.post(account, asset, amount, balance, cause);
     if (amount < 0) {
       parties.allocator().debited(asset);
     }

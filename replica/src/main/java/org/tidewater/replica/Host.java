@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,10 @@ import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.answer.HostStats;
 import org.tidewater.replica.answer.LeaderFigures;
 import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.consensus.BusyPeers;
 import org.tidewater.replica.consensus.Stalls;
 import org.tidewater.replica.consensus.SteadyClock;
+import org.tidewater.replica.kept.BaseQuota;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.port.Ports;
@@ -31,7 +34,7 @@ import org.tidewater.replica.store.Store;
 import org.tidewater.replica.wire.Envelope;
 import org.tidewater.replica.wire.Outgoing;
 import org.tidewater.replica.wire.PacketCodec;
-import org.tidewater.replica.write.SharedBeat;
+import org.tidewater.replica.write.Tempo;
 import org.tidewater.replica.write.WorkBudget;
 
 /**
@@ -66,12 +69,16 @@ public final class Host implements AutoCloseable {
   // Made once, since under the quick compiler each new lambda is a call into the JVM.
   private final BiConsumer<HostId, List<byte[]>> outlet = this::send;
   private final IntToLongFunction stepper = this::step;
+  private final Consumer<HostId> suspect = this::suspect;
   private final Runnable releaseHeld = this::releaseHeld;
 
   private final BitSet advanced = new BitSet();
   private final Gathering gathering = new Gathering();
+  private final BusyPeers busyPeers = new BusyPeers();
   private long turnMillis;
   private boolean stopped;
+  private boolean hasPackets;
+  private boolean hadPackets;
 
   /** When the next turn became wanted: by a packet, or else by a timer. */
   private long wantedMillis = Long.MAX_VALUE;
@@ -92,8 +99,9 @@ public final class Host implements AutoCloseable {
             advanced,
             new SteadyClock(ports.clock()),
             new Stalls(),
-            new SharedBeat(),
+            new Tempo(ports.clock()::fullPercent),
             new WorkBudget(),
+            new BaseQuota(),
             new EntryBody(),
             callbacks::add);
     for (int number = 0; number < config.replicas().size(); number++) {
@@ -105,6 +113,7 @@ public final class Host implements AutoCloseable {
         gathering.add(config.replicas().get(number).members(), replica);
       }
       byName.put(replica.name(), replica);
+      config.replicas().get(number).members().forEach(busyPeers::add);
     }
     switchover = new Switchover(loop, replicas);
   }
@@ -153,7 +162,10 @@ public final class Host implements AutoCloseable {
       return;
     }
     try {
-      wantedMillis = Math.min(wantedMillis, loop.nowMillis());
+      long nowMillis = loop.nowMillis();
+      wantedMillis = Math.min(wantedMillis, nowMillis);
+      busyPeers.heard(from, nowMillis);
+      hasPackets = true;
       dispatch(from, packet);
     } catch (RuntimeException e) {
       halt(e);
@@ -172,6 +184,10 @@ public final class Host implements AutoCloseable {
     if (!stopped) {
       replicas.forEach(replica -> replica.lost(peer));
     }
+  }
+
+  private void suspect(HostId silent) {
+    replicas.forEach(replica -> replica.suspect(silent));
   }
 
   private void dispatch(HostId from, byte[] packet) {
@@ -216,6 +232,8 @@ public final class Host implements AutoCloseable {
     }
     try {
       turns++;
+      hadPackets = hasPackets;
+      hasPackets = false;
       long startMillis = loop.nowMillis();
       loop.store().collect();
       while (!packetsToSelf.isEmpty()) {
@@ -224,6 +242,7 @@ public final class Host implements AutoCloseable {
       long now = loop.nowMillis();
       turnMillis = now;
       gathering.step(now);
+      long silentMillis = busyPeers.runTimers(now, suspect);
       loop.agenda().visit(now, stepper);
       loop.outgoing().releaseEarly(outlet);
       long syncStart = loop.nowMillis();
@@ -243,6 +262,7 @@ public final class Host implements AutoCloseable {
       long due =
           packetsToSelf.isEmpty() && unapplied.isEmpty() ? loop.agenda().nextDueMillis(now) : now;
       due = Math.min(due, Math.max(now, loop.store().dueMillis()));
+      due = Math.min(due, silentMillis);
       wantedMillis = Math.max(due, loop.nowMillis());
       return due;
     } catch (IOException | RuntimeException e) {
@@ -252,11 +272,15 @@ public final class Host implements AutoCloseable {
   }
 
   /**
-   * After a turn: until when input would only wait for a leader's next beat. A driver may leave it
-   * unread until then, and take it all at one waking. The next turn may be due sooner.
+   * After a turn: until when input would only wait for a leader's next beat, or for a full machine.
+   * A driver may leave it unread until then, and take it all at one waking. The next turn may be
+   * due sooner.
    */
   public long napUntilMillis() {
-    return replicas.size() == 1 && loop.store().isIdle() ? replicas.getFirst().napUntilMillis() : 0;
+    if (replicas.size() > 1) {
+      return hadPackets ? loop.tempo().napUntilMillis(turnMillis) : 0;
+    }
+    return loop.store().isIdle() ? replicas.getFirst().napUntilMillis() : 0;
   }
 
   private void releaseHeld() {

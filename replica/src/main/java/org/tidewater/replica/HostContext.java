@@ -5,11 +5,12 @@ import java.util.function.Consumer;
 import org.tidewater.replica.config.HostConfig;
 import org.tidewater.replica.consensus.Stalls;
 import org.tidewater.replica.consensus.SteadyClock;
+import org.tidewater.replica.kept.BaseQuota;
 import org.tidewater.replica.log.EntryBody;
 import org.tidewater.replica.port.Ports;
 import org.tidewater.replica.store.Store;
 import org.tidewater.replica.wire.Outgoing;
-import org.tidewater.replica.write.SharedBeat;
+import org.tidewater.replica.write.Tempo;
 import org.tidewater.replica.write.WorkBudget;
 
 /**
@@ -28,8 +29,9 @@ record HostContext(
     BitSet advanced,
     SteadyClock clock,
     Stalls stalls,
-    SharedBeat beat,
+    Tempo tempo,
     WorkBudget budget,
+    BaseQuota bases,
     EntryBody entryBody,
     Consumer<Runnable> later) {
   long nowMillis() {

@@ -101,7 +101,8 @@ final class HostedReplica {
             loop.outgoing().route(name(), self, name(), List.of(keeper.host())),
             keeper.sealer(),
             config.ledger().rules(),
-            loop.ports().randomness().stream("keeper/" + name()));
+            loop.ports().randomness().stream("keeper/" + name()),
+            loop.bases());
   }
 
   private void met(LedgerName child, LinkCarrier carrier) {
@@ -243,6 +244,13 @@ final class HostedReplica {
     }
   }
 
+  void suspect(HostId silent) {
+    int leader = member.raft().leader();
+    if (leader != Vote.NOBODY && config.members().get(leader).equals(silent)) {
+      loop.agenda().wakeBy(number, member.raft().suspectLeader());
+    }
+  }
+
   private void stayAwake() {
     awakeUntilMillis = loop.nowMillis() + AWAKE_MILLIS;
   }
@@ -266,6 +274,8 @@ final class HostedReplica {
           PeerMessage.Cleared _,
           PeerMessage.Bookmarked _,
           PeerMessage.Recall _,
+          PeerMessage.Reminded _,
+          PeerMessage.Terms _,
           PeerMessage.Digest _,
           PeerMessage.CopyRequest _,
           PeerMessage.CopyPart _,
@@ -338,7 +348,7 @@ final class HostedReplica {
     due = Math.min(due, clients.dueMillis(nowMillis));
     countOwnDiskAfterSync();
     due = Math.min(due, member.endTurn(nowMillis));
-    return leading != null && due > nowMillis ? leading.work().onBeat(due, nowMillis) : due;
+    return leading != null && due > nowMillis ? leading.onBeat(due, nowMillis) : due;
   }
 
   private void countOwnDiskAfterSync() {

@@ -97,9 +97,12 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
                   inDoubt() == 0 ? null : FileReport.doubt(inDoubt()),
                   all.stream().map(FileAnswers::line).toList()));
       case CSV -> writeCsv(bytes);
-      case SESE024 ->
-          Writer.many(bytes, out -> all.forEach(verdict -> advise(out, verdict, market)));
+      case SESE024 -> Writer.many(bytes, out -> advise(out, market));
     }
+  }
+
+  public void advise(Writer out, Market market) {
+    all.forEach(verdict -> advise(out, verdict, market));
   }
 
   private void writeCsv(OutputStream bytes) {
@@ -198,7 +201,8 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
   private void advise(Writer out, RowVerdict verdict, Market market) {
     String reference = verdict.row().instruction().reference();
     switch (verdict) {
-      case RowVerdict.Accepted accepted -> Sese024.write(out, accepted.state(), now, market);
+      case RowVerdict.Accepted accepted ->
+          accepted.state().ofEachPart().forEach(one -> Sese024.write(out, one, now, market));
       case RowVerdict.Acceptable _ -> Sese024.writeChecked(out, reference);
       case RowVerdict.Refused refused -> Sese024.writeRefused(out, reference, refused.error());
     }

@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.tidewater.api.json.InstructionRequest.Side;
 import org.tidewater.api.text.SettlementDay;
 import org.tidewater.files.Claim;
@@ -27,7 +28,7 @@ import org.tidewater.files.iso.Priorities;
 
 /** What a settlement instruction, of any version, says in the terms of a ledger. */
 final class Sese023 {
-  private static final Messages.Kind KIND = new Messages.Kind("sese.023", "SctiesSttlmTxInstr");
+  static final Messages.Kind KIND = new Messages.Kind("sese.023", "SctiesSttlmTxInstr");
   private static final String PAYMENT = "SttlmTpAndAddtlParams/Pmt";
   private static final String DIRECTION = "SttlmAmt/CdtDbtInd";
   private static final String VALUE_DATE = "SttlmAmt/ValDt";
@@ -97,22 +98,36 @@ final class Sese023 {
         new InstructionDraft(number, column -> PATHS.getOrDefault(column, List.of("")).getFirst());
   }
 
-  /** Gives the action each message's size, and a step that any thread may take to draft it. */
+  static List<Messages.Kind> among(List<Messages.Kind> others) {
+    return Stream.concat(Stream.of(KIND), others.stream()).toList();
+  }
+
+  /**
+   * Gives the action each message's size, and a step that any thread may take to draft it.
+   *
+   * @param others kinds of message that are allowed, and for each of which {@code passing} runs
+   */
   static void read(
       byte[] bytes,
+      List<Messages.Kind> others,
       List<String> ignored,
       Problems problems,
       BiConsumer<Integer, Supplier<InstructionDraft>> action,
+      Runnable passing,
       Consumer<Claim> claims) {
     Messages.read(
         bytes,
-        List.of(KIND),
+        among(others),
         ignored,
         problems,
         new Messages.Reader() {
           @Override
           public void message(long number, Element message) {
-            action.accept(message.size(), () -> new Sese023(number, message).draft(ignored));
+            if (message.name().equals(KIND.root())) {
+              action.accept(message.size(), () -> new Sese023(number, message).draft(ignored));
+            } else {
+              passing.run();
+            }
           }
 
           @Override
@@ -156,7 +171,8 @@ final class Sese023 {
       draft.set(Column.COMMON_ID, CommonIds.read(text(Column.COMMON_ID)), Sese023::id);
       set(Column.TRADE_DATE, text -> tradeDay(text, rules));
     });
-    refuseLinks();
+    new Sese023Links(message, draft).read(ignored);
+    draft.describe(Sese023Description.of(message, false), Sese023Description.of(message, true));
     checkValueDate();
     Sese023Elements.check(message, ignored, draft::refuse);
     if (message.all("SttlmParams").isEmpty()) {
@@ -285,17 +301,6 @@ final class Sese023 {
       if (found.find()) {
         draft.refuse(column, "has " + Problems.quote(found.group()) + " after another of its kind");
       }
-    }
-  }
-
-  /** To settle alone what was meant to settle with, before or after another would do harm. */
-  private void refuseLinks() {
-    boolean binding =
-        message.all("Lnkgs").stream()
-            .flatMap(link -> link.all("PrcgPos").stream())
-            .anyMatch(position -> !position.texts("Cd").equals(List.of("INFO")));
-    if (binding) {
-      draft.refuse("linkage", "Lnkgs/PrcgPos must be INFO, as each instruction settles on its own");
     }
   }
 

@@ -42,13 +42,28 @@ public final class Sese024 {
         state.reference(),
         () -> {
           // A cash payment has no TxDtls in which its ticket could travel.
-          processing(out, state, instruction.isin() == null ? ticket : null);
-          matching(out, state, instruction);
-          settlement(out, state, now, market);
+          processing(out, "PrcgSts", state, instruction.isin() == null ? ticket : null);
+          if (!awaitsItsPool(state)) {
+            matching(out, state, instruction);
+            settlement(out, state, now, market);
+          }
           if (instruction.isin() != null) {
             out.group("TxDtls", () -> details(out, new Details(state, market), ticket));
           }
         });
+  }
+
+  /** The same statuses, as a statement gives them. */
+  static void writeStatusesOfOpen(Writer out, InstructionState state, Instant now, Market market) {
+    out.group("StsAndRsn", () -> processing(out, "InstrPrcgSts", state, null));
+    if (!awaitsItsPool(state)) {
+      out.group("StsAndRsn", () -> matching(out, state, requireNonNull(state.instruction())));
+      out.group("StsAndRsn", () -> settlement(out, state, now, market));
+    }
+  }
+
+  private static boolean awaitsItsPool(InstructionState state) {
+    return state.waiting() != null && state.waiting().cause() == Waiting.Cause.POOL;
   }
 
   public static void writeRefused(Writer out, String reference, ApiError error) {
@@ -124,24 +139,31 @@ public final class Sese024 {
         });
   }
 
-  private static void processing(Writer out, InstructionState state, @Nullable String note) {
-    if (state.status() == InstructionStatus.CANCELLED) {
-      out.status("PrcgSts/Canc", "CANI", null);
+  private static void processing(
+      Writer out, String path, InstructionState state, @Nullable String note) {
+    if (awaitsItsPool(state)) {
+      out.status(path + "/PdgPrcg", OTHER, requireNonNull(state.waiting()).text());
+    } else if (state.status() == InstructionStatus.CANCELLED) {
+      out.status(path + "/Canc", "CANI", null);
     } else if (state.status() == InstructionStatus.EXPIRED) {
-      out.status("PrcgSts/Canc", "CANS", "it did not settle by its deadline");
+      boolean lackedParts = state.pool() != null && state.pool().size() != null;
+      out.status(
+          path + "/Canc",
+          "CANS",
+          lackedParts ? "its pool was not complete in time" : "it did not settle by its deadline");
     } else if (state.status() == InstructionStatus.LOST) {
-      out.status("PrcgSts/Canc", "CANS", "lost: it was open when the ledger lost work");
+      out.status(path + "/Canc", "CANS", "lost: it was open when the ledger lost work");
     } else if (state.cancelRequested() && state.waiting() != null && !state.isDecided()) {
       out.status(
-          "PrcgSts/PdgCxl",
+          path + "/PdgCxl",
           OTHER,
           state.matching() == null
               ? "it is cancelled if this attempt fails"
               : "it is cancelled once the counterparty agrees");
     } else if (Boolean.TRUE.equals(state.counterpartyCancelRequested()) && !hasSettled(state)) {
-      out.put("PrcgSts/CxlReqd/AddtlRsnInf", "the counterparty asks to cancel");
+      out.put(path + "/CxlReqd/AddtlRsnInf", "the counterparty asks to cancel");
     } else {
-      out.status("PrcgSts/AckdAccptd", note == null ? null : OTHER, note);
+      out.status(path + "/AckdAccptd", note == null ? null : OTHER, note);
     }
   }
 
@@ -220,6 +242,7 @@ public final class Sese024 {
             case OWN_SECURITIES -> "LACK";
             case OWN_CASH -> "MONY";
             case HOLD, APPROVAL -> "PREA";
+            case POOL -> "LINK";
             case SETTLEMENT_DATE -> lastFail == null ? "FUTU" : overnight(lastFail);
             case OTHER_SIDE, NETWORK, REBUILD ->
                 state.settlesFrom() != null && details.isBeforeItsDate(now) ? "FUTU" : OTHER;
@@ -249,14 +272,19 @@ public final class Sese024 {
 
   private static void details(Writer out, Details details, @Nullable String ticket) {
     InstructionRequest instruction = details.instruction();
+    out.put("TradId", details.description().tradeId());
+    out.put("UnqTxIdr", details.description().uniqueTransactionId());
+    out.put("PoolId", details.poolId());
     out.account("SfkpgAcct", instruction.securitiesAccount());
     out.put("FinInstrmId/ISIN", instruction.isin());
     details.writeQuantity(out, "SttlmQty/Qty");
     details.writeCash(out, "SttlmAmt");
     details.writeSettlementDate(out, "SttlmDt");
+    out.put("TradDt/Dt/Dt", details.tradeDate());
     out.put("SctiesMvmntTp", details.movement());
     out.put("Pmt", details.payment());
-    Details.writeTransactionType(out);
+    out.codes("SttlmParams/SttlmTxCond", details.description().settlementConditions());
+    details.writeTransactionType(out, "SttlmParams/SctiesTxTp");
     out.put("SttlmInstrPrcgAddtlDtls", ticket);
   }
 
@@ -264,6 +292,9 @@ public final class Sese024 {
     String field = Objects.requireNonNullElse(named, "").replaceAll("_allocations.*", "_account");
     return switch (field) {
       case "reference" -> "REFE";
+      case "trade_date" -> "DTRD";
+      case "common_id" -> "IIND";
+      case "pool", "linkage" -> "INVL";
       case "securities_account" -> "SAFE";
       case "cash_account" -> "CASH";
       case "deadline", "settlement_date" -> code == ErrorCode.DEADLINE_TOO_NEAR ? "LATE" : "DDAT";

@@ -44,5 +44,7 @@ public enum Field {
   RULE_REVISION,
   EDITION,
   DECIMALS,
-  KIND
+  KIND,
+  POOL,
+  CHANGES_REVISION
 }

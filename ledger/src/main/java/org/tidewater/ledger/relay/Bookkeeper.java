@@ -4,11 +4,12 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.Receipt;
-import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.seal.Seals;
 import org.tidewater.ledger.table.CheckedNumber;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Seal;
@@ -20,6 +21,7 @@ final class Bookkeeper {
   private final Context context;
   private final Book book;
   private final Gate gate;
+  private final boolean isFund;
   private final CheckedNumber settled = new CheckedNumber();
   private final CheckedNumber refunded = new CheckedNumber();
 
@@ -27,6 +29,7 @@ final class Bookkeeper {
     this.context = context;
     this.book = book;
     this.gate = gate;
+    this.isFund = context.config().isFund();
   }
 
   /**
@@ -43,25 +46,24 @@ final class Bookkeeper {
       int other,
       Receipt.@Nullable Decision decision) {
     settled.add(1);
-    Leg leg = record.leg();
-    ResolvedLeg stake = holder.stake(leg);
+    Asset asset = record.asset();
+    Direction direction = record.direction();
     Cause cause = cause(record, holder, proof, above, decision);
-    if (record.isPayment()) {
-      book.debitLocked(stake, cause);
-    } else {
-      noteCredit(record, leg);
-      book.credit(stake, cause);
+    if (direction == Direction.IN) {
+      noteCredit(record);
     }
-    if (holder instanceof Child child) {
-      child.omnibus.markPosted(leg.asset(), cause.childPosition());
-      child.link.sendSettled(
-          leg.tree(),
-          record.cutoffMillis(),
-          record.direction(),
-          proof.secret(),
-          child.omnibus.balance(leg.asset()),
-          seal(record, child, cause.childPosition(), other).bits());
+    if (!(holder instanceof Child child)) {
+      book.settle(holder.stake(record.leg()), direction, cause);
+      return;
     }
+    long balance = book.settle(child.omnibus, asset, record.units(), direction, cause);
+    child.omnibus.markPosted(asset, cause.childPosition());
+    Seal seal =
+        context.config().role().isHub()
+            ? above.passedDown(record.kind(), asset.tree())
+            : seal(record, child, cause.childPosition(), other);
+    child.link.sendSettled(
+        asset.tree(), record.cutoffMillis(), direction, proof.secret(), balance, seal.bits());
   }
 
   /** A custodian or a bank needs none: its parent has seen all that it has. */
@@ -83,10 +85,11 @@ final class Bookkeeper {
     }
   }
 
-  private void noteCredit(OpenRecord record, Leg leg) {
-    if (!gate.isRoot() && !gate.goesToParent(record.scope())) {
+  private void noteCredit(OpenRecord record) {
+    if (!gate.isRoot() && !gate.goesToParent(record)) {
       noteReturn(record);
     } else if (record.isOwn() || !context.recentCredits().isEmpty()) {
+      Leg leg = record.leg();
       context
           .recentCredits()
           .credited(leg, record.isOwn(), book.unlockedTotal(leg.asset()), context.nowMillis());
@@ -109,7 +112,7 @@ final class Bookkeeper {
         record.kind() == Kind.TRADE ? Cause.Kind.TRADE : Cause.Kind.TRANSFER,
         holder instanceof Holder.Owner owner ? owner.origin() : null,
         proof,
-        gate.goesToParent(record.scope()) ? context.messagePosition() : 0,
+        gate.goesToParent(record) ? context.messagePosition() : 0,
         holder instanceof Child child ? child.link.sent() + 1 : 0,
         new Receipt(
             new Cutoff(record.cutoffMillis()),
@@ -117,7 +120,7 @@ final class Bookkeeper {
             above,
             decision,
             false,
-            context.config().isFund() ? record.scope() : null));
+            isFund ? record.scope() : null));
   }
 
   long settled() {

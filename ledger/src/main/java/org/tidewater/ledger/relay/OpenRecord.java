@@ -36,11 +36,14 @@ public final class OpenRecord extends Row {
     OFFERED,
     /** READY has bound the EXPECT to a cut-off. */
     BOUND,
-    MATCHED
+    MATCHED,
+    /** An outgoing lock that has no receiver, and is kept for a moment. */
+    WAITING
   }
 
   private static final AtVenue[] AT_VENUE = AtVenue.values();
   private static final Kind[] KINDS = Kind.values();
+  private static final int HERE = Scope.internal(0).toByte();
 
   private static final RowLayout LAYOUT = new RowLayout();
   private static final RowLayout.Wide HASH = LAYOUT.wide();
@@ -51,7 +54,7 @@ public final class OpenRecord extends Row {
 
   private static final Field DEADLINE = LAYOUT.moment();
   private static final Field STATE = LAYOUT.bits(2);
-  private static final Field VENUE = LAYOUT.bits(2);
+  private static final Field VENUE = LAYOUT.bits(3);
   private static final Field KIND = LAYOUT.bits(1);
   private static final Field STEPS_UP = LAYOUT.bits(3);
   private static final Field ANSWERED = LAYOUT.flag();
@@ -164,7 +167,7 @@ public final class OpenRecord extends Row {
     }
   }
 
-  /** Where the cash venue keeps what it has towards a decision, or {@link Rows#NONE}. */
+  /** Where the venue keeps what it has towards a decision, or {@link Rows#NONE}. */
   public int decisionSlot() {
     return is(VENUE) ? (int) get(DECISION) - 1 : Rows.NONE;
   }
@@ -253,12 +256,21 @@ public final class OpenRecord extends Row {
     return get(KIND, KINDS);
   }
 
+  /** Whether its scope is internal, with no step left to go. */
+  boolean isDecidedHere() {
+    return get(STEPS_UP) == HERE;
+  }
+
   public Scope scope() {
     return Scope.ofByte((int) get(STEPS_UP));
   }
 
-  Asset asset() {
+  public Asset asset() {
     return new Asset(get(ASSET));
+  }
+
+  long units() {
+    return get(UNITS);
   }
 
   public Leg leg() {
@@ -267,6 +279,25 @@ public final class OpenRecord extends Row {
 
   public Deadline deadline() {
     return new Deadline(get(DEADLINE));
+  }
+
+  // For a lookahead, which needs no handle and no check for damage.
+
+  static boolean isOwn(Rows<Void> rows, int slot) {
+    return rows.peek(slot, OWN) != 0;
+  }
+
+  static int holderSlot(Rows<Void> rows, int slot) {
+    return (int) rows.peek(slot, HOLDER);
+  }
+
+  static Asset asset(Rows<Void> rows, int slot) {
+    return new Asset(rows.peek(slot, ASSET));
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  static Direction direction(Rows<Void> rows, int slot) {
+    return rows.peek(slot, STATE) == State.OUTGOING.ordinal() ? Direction.OUT : Direction.IN;
   }
 
   /** Rule 5. */

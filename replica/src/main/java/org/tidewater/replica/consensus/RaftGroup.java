@@ -28,12 +28,16 @@ public final class RaftGroup {
   /** As long as a client's call can last. */
   private static final int CLIENT_MILLIS = 4_000;
 
+  /** For this long after its start, a replica's code has yet to be compiled. */
+  private static final int COLD_MILLIS = 15_000;
+
   private final RaftContext context;
   private final RaftLog log;
   private final Retention retention;
   private final LeaderWatch leaderWatch;
   private final Election election;
   private final LogClock logClock;
+  private final Soundings soundings;
   private final Successors successors;
   private final HeldLog held;
   private final FollowerCommit followerCommit;
@@ -52,7 +56,8 @@ public final class RaftGroup {
     leaderWatch = new LeaderWatch(context);
     election = new Election(context, log, leaderWatch);
     logClock = new LogClock(context.clock(), context.store(), context.size());
-    successors = new Successors(context);
+    soundings = new Soundings(context);
+    successors = new Successors(context, soundings);
     held = new HeldLog(context, log, retention, applied);
     followerCommit = new FollowerCommit(context);
   }
@@ -92,6 +97,11 @@ public final class RaftGroup {
           logClock.report(from, reply.wallMillis(), reply.echo().sentMillis());
           leading.receive(from, reply, now);
           held.commitThrough(leading.committed());
+        }
+      }
+      case PeerMessage.Sounding sounding -> {
+        if (current) {
+          soundings.receive(from, sounding, leader(), now);
         }
       }
       case PeerMessage.Doubt _ -> doubted(from, now);
@@ -215,6 +225,7 @@ public final class RaftGroup {
     followerCommit.forget(peer);
     if (leading != null) {
       leading.follower(peer).forgetAnswers();
+      leading.follower(peer).coldUntilMillis = now() + COLD_MILLIS;
       leading.follower(peer).probeFrom(Math.min(itsLastIndex, log.lastIndex()) + 1);
       attend(peer);
     }
@@ -260,7 +271,13 @@ public final class RaftGroup {
   /** Asks a follower to stand for election, if it holds the whole log. Returns whether it does. */
   boolean invite(int peer, boolean byOperator) {
     attend(peer);
-    boolean level = leading != null && leading.follower(peer).match == log.lastIndex();
+    // Over a slow link the invitation follows the entries, since their answer would come too late.
+    boolean level =
+        leading != null
+            && (soundings.isLate(peer)
+                    ? leading.follower(peer).next - 1
+                    : leading.follower(peer).match)
+                == log.lastIndex();
     if (level) {
       context.peers().send(peer, new PeerMessage.Invitation(term(), byOperator));
     }
@@ -308,6 +325,12 @@ public final class RaftGroup {
   /** Hears that a client or a neighbour is waiting for the leader, which may be gone. */
   public void wantLeader() {
     leaderWatch.want();
+  }
+
+  /** Hears that the leader's host has fallen silent. Returns when {@link #runTimers} is due. */
+  public long suspectLeader() {
+    leaderWatch.suspect(now());
+    return leaderWatch.dueMillis();
   }
 
   /**

@@ -51,6 +51,16 @@ final class PeerCodec {
               .writeInt(m.term())
               .writeBoolean(m.whole())
               .writeList(m.held(), HeldBookmark::write);
+      case PeerMessage.Forgotten m -> out.writeByte(91).writeInt(m.term());
+      case PeerMessage.Reminded m ->
+          out.writeByte(92).writeInt(m.term()).writeList(m.held(), HeldBookmark::write);
+      case PeerMessage.Terms m ->
+          out.writeByte(93)
+              .writeLong(m.life())
+              .writeBoolean(m.missesThird())
+              .writeNullable(m.pledge(), PeerCodec::write)
+              .writeLong(m.yourLife())
+              .writeInt(m.renounced());
       case PeerMessage.Holds m -> {
         m.child().write(out.writeByte(48).writeInt(m.term()));
         out.writeLong(m.number());
@@ -123,6 +133,8 @@ final class PeerCodec {
         out.writeLong(m.wallMillis());
       }
       case PeerMessage.Doubt m -> out.writeByte(14).writeInt(m.term());
+      case PeerMessage.Sounding m ->
+          out.writeByte(90).writeInt(m.term()).writeEnum(m.step()).writeLong(m.millis());
       case PeerMessage.VoteRequest m -> {
         m.last().write(out.writeByte(4).writeBoolean(m.trial()).writeInt(m.term()));
         out.writeLong(m.sentMillis()).writeInt(m.tripMillis());
@@ -136,6 +148,15 @@ final class PeerCodec {
               .writeBoolean(m.granted())
               .writeLong(m.askedMillis());
     }
+  }
+
+  private static void write(PeerMessage.Terms.Pledge pledge, ByteWriter out) {
+    pledge.last().write(out.writeInt(pledge.number()));
+    out.writeInt(pledge.term());
+  }
+
+  private static PeerMessage.Terms.Pledge readPledge(ByteReader in) {
+    return new PeerMessage.Terms.Pledge(in.readInt(), Position.read(in), in.readInt());
   }
 
   private static void write(PeerMessage.Echo echo, ByteWriter out) {
@@ -219,6 +240,9 @@ final class PeerCodec {
       case 13 ->
           new PeerMessage.Inward(LedgerName.read(in), in.readByte(), LinkCodec.readDetoured(in));
       case 14 -> new PeerMessage.Doubt(in.readInt());
+      case 90 ->
+          new PeerMessage.Sounding(
+              in.readInt(), in.readEnum(PeerMessage.Sounding.Step.values()), in.readLong());
       case 20 -> new PeerMessage.Invitation(in.readInt(), in.readBoolean());
       case 21 -> new PeerMessage.Gap(in.readInt());
       case 70 -> new PeerMessage.StopWanted(in.readLong());
@@ -237,6 +261,15 @@ final class PeerCodec {
       case 46 -> new PeerMessage.Recall(in.readInt());
       case 47 ->
           new PeerMessage.Recalled(in.readInt(), in.readBoolean(), in.readList(HeldBookmark::read));
+      case 91 -> new PeerMessage.Forgotten(in.readInt());
+      case 92 -> new PeerMessage.Reminded(in.readInt(), in.readList(HeldBookmark::read));
+      case 93 ->
+          new PeerMessage.Terms(
+              in.readLong(),
+              in.readBoolean(),
+              in.readNullable(PeerCodec::readPledge),
+              in.readLong(),
+              in.readInt());
       case 48 -> new PeerMessage.Holds(in.readInt(), LedgerName.read(in), in.readLong());
       case 43 -> new PeerMessage.Cleared(in.readLong(), 0, in.readBoolean());
       case 44 -> new PeerMessage.Cleared(in.readLong(), in.readLong(), in.readBoolean());

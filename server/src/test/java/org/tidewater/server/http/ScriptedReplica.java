@@ -19,7 +19,6 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.tape.PageLostException;
 import org.tidewater.ledger.tape.Series;
-import org.tidewater.ledger.view.Notices;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
@@ -33,6 +32,7 @@ import org.tidewater.replica.answer.ReplicaStatus;
 import org.tidewater.replica.answer.StoreStatus;
 import org.tidewater.replica.backup.Backup;
 import org.tidewater.replica.log.Position;
+import org.tidewater.server.http.read.EventSource;
 
 /**
  * A real ledger with no consensus, which fails as a test tells it to. Replicas of one ledger share
@@ -110,6 +110,7 @@ final class ScriptedReplica implements Replica {
 
   volatile Set<ClockAlarm> clockAlarms = Set.of();
   volatile int leader;
+  volatile int term = 1;
 
   private final Ledger ledger;
   private final int place;
@@ -117,7 +118,9 @@ final class ScriptedReplica implements Replica {
   private final Queue<Runnable> lateAnswers = new ArrayDeque<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private final List<Command.Request> delayed = new CopyOnWriteArrayList<>();
+  private final List<Runnable> leaderListeners = new ArrayList<>();
   private long seenOutcomes;
+  private int seenTerm = 1;
 
   ScriptedReplica(Ledger ledger, int place) {
     this.ledger = ledger;
@@ -141,7 +144,11 @@ final class ScriptedReplica implements Replica {
     for (int due = calls.size(); due > 0 && connected && !slow; due--) {
       calls.remove().run();
     }
-    long outcomes = locked(Ledger::outcomeCount);
+    if (seenTerm != term) {
+      seenTerm = term;
+      leaderListeners.forEach(Runnable::run);
+    }
+    long outcomes = locked(Ledger::newsCount);
     if (connected && outcomes != seenOutcomes) {
       seenOutcomes = outcomes;
       listeners.forEach(Runnable::run);
@@ -193,7 +200,7 @@ final class ScriptedReplica implements Replica {
   public <T> Answer<T> readAsItStands(Function<LedgerReader, T> query) {
     duringRead.run();
     T found = locked(query);
-    if (damaged && found instanceof Notices) {
+    if (damaged && found instanceof EventSource.Run) {
       throw new PageLostException(Series.OUTCOMES, 0);
     }
     return new Answer.Ok<>(found);
@@ -244,6 +251,11 @@ final class ScriptedReplica implements Replica {
   }
 
   @Override
+  public void onLeader(Runnable listener) {
+    leaderListeners.add(listener);
+  }
+
+  @Override
   public StoreStatus objectStore() {
     return new StoreStatus(0, 0, 0, 0, Set.of());
   }
@@ -274,7 +286,7 @@ final class ScriptedReplica implements Replica {
             ? ReplicaStatus.Phase.DIVERGED
             : connected ? phase : ReplicaStatus.Phase.CATCHING_UP,
         connected && !electing ? OptionalInt.of(leader) : OptionalInt.empty(),
-        1,
+        term,
         0,
         0,
         calls.size());

@@ -15,6 +15,7 @@ import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.Wire;
+import org.tidewater.files.iso.Advices;
 import org.tidewater.files.iso.Aliases;
 import org.tidewater.files.iso.Market;
 import org.tidewater.files.iso.Semt002;
@@ -49,8 +50,9 @@ public final class IsoReads {
           if (state.instruction() == null) {
             throw noMessage("only a trade or a transfer has a status advice");
           }
+          InstructionState own = state.ofPart(request.reference().value());
           Instant now = Instant.ofEpochMilli(request.caller().replica().agreedMillis());
-          send(reply, Writer.one(out -> Sese024.write(out, state, now, market(request))));
+          send(reply, Writer.one(out -> Sese024.write(out, own, now, market(request))));
         });
   }
 
@@ -67,7 +69,10 @@ public final class IsoReads {
             throw noMessage("only securities that have settled have a confirmation");
           }
           Consumer<Writer> confirmations = out -> Sese025.write(out, state, market(request));
-          if (Sese025.hasSeveral(state)) {
+          String asked = request.reference().value();
+          if (!asked.equals(state.reference())) {
+            send(reply, Writer.one(out -> Sese025.writePart(out, state, asked, market(request))));
+          } else if (Sese025.hasSeveral(state)) {
             sendMany(request, reply, messagesOf(state), confirmations);
           } else {
             send(reply, Writer.one(confirmations));
@@ -146,18 +151,13 @@ public final class IsoReads {
     reply.ok(new Alias(account, Aliases.of(account)));
   }
 
-  /** Moves, issues and redemptions have no message. */
   private static void advise(Writer out, ClientId client, Instruction outcome, Market market) {
     InstructionState state = InstructionViews.state(client, outcome, outcome.finishedMillis());
-    if (Sese025.confirms(state)) {
-      Sese025.write(out, state, market);
-    } else if (state.instruction() != null) {
-      Sese024.write(out, state, Instant.ofEpochMilli(outcome.finishedMillis()), market);
-    }
+    Advices.write(out, state, Instant.ofEpochMilli(outcome.finishedMillis()), market);
   }
 
   /** Writes it off the loop. Until then it counts against the credential as a reply would. */
-  private static void sendMany(Request request, Reply reply, int count, Consumer<Writer> messages) {
+  static void sendMany(Request request, Reply reply, int count, Consumer<Writer> messages) {
     reply.expect(count * MESSAGE_BYTES);
     new SideJob(request.caller(), reply)
         .write(() -> {

@@ -3,16 +3,20 @@ package org.tidewater.server.http.read;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.BalancePage;
+import org.tidewater.api.json.KnownLeader;
 import org.tidewater.api.json.LedgerStatus;
 import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.Snapshot;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Health;
 import org.tidewater.protocol.value.Tree;
@@ -89,17 +93,30 @@ public final class ReadEndpoints {
    * Starts from fresh books, so a cursor from a replica that was further ahead is never refused.
    */
   public static void eventStream(Request request, Reply reply) {
-    Caller caller = request.caller();
-    String resumed = request.headers().get(Wire.LAST_EVENT_HEADER);
-    String field = resumed == null ? "after" : "Last-Event-ID";
-    long after =
-        resumed == null
-            ? request.number(field, 0, Long.MAX_VALUE, 0)
-            : Fields.required(field, resumed, text -> Request.parseNumber(text, 0, Long.MAX_VALUE));
-    EventStream stream =
-        new EventStream(caller, request.client(), after, request.flag("rows"), reply);
-    new EventPage(request, field, after, 1, reply).read(_ -> stream.confirm());
+    long after = cursorOf(request);
+    ClientId client = request.client();
+    EventStream<?> stream =
+        new EventStream<>(
+            request.caller(),
+            client,
+            after,
+            new OutcomeSource(client, request.flag("rows")),
+            reply);
+    new EventPage(request, cursorField(request), after, 1, reply).read(_ -> stream.confirm());
     stream.beginEarlyIfSlow();
+  }
+
+  /** Of a stream. */
+  static long cursorOf(Request request) {
+    String resumed = request.headers().get(Wire.LAST_EVENT_HEADER);
+    return resumed == null
+        ? request.number("after", 0, Long.MAX_VALUE, 0)
+        : Fields.required(
+            cursorField(request), resumed, text -> Request.parseNumber(text, 0, Long.MAX_VALUE));
+  }
+
+  static String cursorField(Request request) {
+    return request.headers().contains(Wire.LAST_EVENT_HEADER) ? "Last-Event-ID" : "after";
   }
 
   public static void balances(Request request, Reply reply) {
@@ -170,5 +187,30 @@ public final class ReadEndpoints {
   public static void health(Request request, Reply reply) {
     ApiError trouble = request.caller().ledger().whyNotReady();
     HealthChecks.answer(trouble != null ? trouble : HealthChecks.whyHeapIsTooSmall(), reply);
+  }
+
+  public static void leader(Request request, Reply reply) {
+    long afterTerm = request.number("after_term", 0, Integer.MAX_VALUE, -1);
+    Replica replica = request.caller().replica();
+    Runnable answer =
+        () -> {
+          ReplicaStatus status = replica.status();
+          Integer leader = status.leader().isPresent() ? status.leader().getAsInt() : null;
+          reply.guard(() -> reply.ok(new KnownLeader(status.replica(), status.term(), leader)));
+        };
+    Runnable review =
+        () -> {
+          ReplicaStatus status = replica.status();
+          if (status.leader().isPresent() && status.term() > afterTerm) {
+            answer.run();
+          }
+        };
+    Future<?> timer = reply.loop().schedule(answer, Wire.LEADER_WAIT_SECONDS, TimeUnit.SECONDS);
+    Runnable leave = request.caller().ledger().watchLeader(review);
+    reply.whenReleased(() -> {
+      timer.cancel(false);
+      leave.run();
+    });
+    review.run();
   }
 }
