@@ -16,6 +16,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Windows, not rates](pacing-by-window.md) | Why did a short stall cost a minute, and how is a crowd started? |
 | [Cold starts](cold-starts.md) | What does a process need before it can carry half of its capacity? |
 | [One line](one-line.md) | How do two ledgers refuse the same trades by name, with no word between them? |
+| [The wait while uncovered](uncovered-wait.md) | Can a bookmark take the place of an uncovered ledger's tags? |
 | [A pact of two](pact.md) | How can a replica restart beside a dead peer, if its disk may be old? |
 | [Slow parts](slow-parts.md) | What if a keeper or a leader is slow, and never silent? |
 | [Slow syncs](slow-syncs.md) | How does a ledger tell slow disks from a queue? |
@@ -104,6 +105,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Lanes and a book](lanes.md) | How could one ledger use several threads and machines? |
 | [Checksums by runs](checksums-by-runs.md) | Why was an outbox's checksum dear, and how far are hubs and roots from their floor? |
 | [Cheaper applying](cheaper-applying.md) | What work can a trade do without, why did that not halve its cost, and how is a long line woken? |
+| [Cheaper hubs](flat-hubs.md) | What does a hub spend on a message, and what did each saving gain? |
 | [A flat book](flat-book.md) | How are balances and postings laid out, and how is a large book read without a pause? |
 | [Files](files.md) | Who reads a file, what becomes of its good rows, and how is a long account named? |
 | [Stated terms](stated-terms.md) | Which terms of a file or a form were dropped with no word, and what becomes of them now? |

@@ -152,8 +152,13 @@ final class AccountNames {
     return (int) (rows.get(account, AccountRows.NAME) >> Integer.SIZE);
   }
 
+  /** A record that spells the very name needs no check for damage. */
   boolean is(int account, AccountPath path) {
-    return isAt(addressOf(account), path.value());
+    boolean isSame = isAt((int) rows.get(account, AccountRows.NAME), path.value());
+    if (!isSame) {
+      var _ = addressOf(account);
+    }
+    return isSame;
   }
 
   /** Whether the path lies under this account. */

@@ -13,6 +13,7 @@ import org.tidewater.ledger.calendar.Days;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.MatchTerms;
+import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Standing;
@@ -194,6 +195,23 @@ public final class InstructionViews {
         standing,
         Summaries.match(row),
         row.takersDate(),
+        null);
+  }
+
+  /** An internal one that has settled within this command, as the archive would now give it. */
+  public Instruction ofSettled(InstructionRow row, Reference reference, Order order) {
+    Milestones timeline =
+        Summaries.timeline(row, context.headroom().expiryMillis(row.scope(), row.deadline()));
+    return new Instruction(
+        reference,
+        order,
+        row.hash(),
+        Status.SETTLED,
+        false,
+        0,
+        row.event(),
+        context.nowMillis(),
+        timeline,
         null);
   }
 

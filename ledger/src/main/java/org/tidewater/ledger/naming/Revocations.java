@@ -64,6 +64,9 @@ public final class Revocations {
 
   /** Returns whether it placed any. No desk may release them. */
   public boolean placeHolds(InstructionRow row) {
+    if (open.isEmpty()) {
+      return false;
+    }
     boolean hasPlaced = false;
     for (Revocation revocation : open) {
       if (revocation.isOwedBy(row) && !row.isFinished()) {

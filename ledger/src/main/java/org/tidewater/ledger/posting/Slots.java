@@ -28,6 +28,10 @@ final class Slots {
     return words[verified(slot) + word];
   }
 
+  long touch(int slot) {
+    return words[WIDTH * slot] + words[WIDTH * slot + CHECKSUM];
+  }
+
   private int verified(int slot) {
     int at = WIDTH * slot;
     Damage.check(

@@ -1,5 +1,7 @@
 package org.tidewater.replica.member;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.lang.ref.SoftReference;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -23,7 +25,10 @@ public final class Fixtures {
   /** A ledger that applies fewer entries than this is not worth listing. */
   private static final int FIRST_LISTING = 64;
 
-  private static final int ENTRIES_A_LISTING = 2_048;
+  /** By then its tables have grown. A listing costs as much as hundreds of loads, so few follow. */
+  private static final int SECOND_LISTING = 1_024;
+
+  private static final int ENTRIES_A_LISTING = 8_192;
 
   /** A longer collection holds data, and not parts. */
   private static final int MOST_MEMBERS = 4;
@@ -33,21 +38,30 @@ public final class Fixtures {
 
   private static final int MOST_OBJECTS = 1_500;
 
-  private static final ClassValue<Field[]> FIELDS =
+  /** A usual entry asks these at most whether they have work, so what they hold is left out. */
+  public static final Set<String> SELDOM_USED =
+      Set.of("Gazette", "Merge", "Rebuild", "Searches", "Suspense", "Timers", "UsedAttempts");
+
+  /**
+   * A {@link Field} would have code made and compiled for it alone, which costs more than it saves.
+   */
+  private static final ClassValue<VarHandle[]> FIELDS =
       new ClassValue<>() {
         @Override
-        protected Field[] computeValue(Class<?> type) {
+        protected VarHandle[] computeValue(Class<?> type) {
+          boolean isPart =
+              type.getName().startsWith("org.tidewater.ledger.")
+                  || type.getName().startsWith("org.tidewater.protocol.");
           return Arrays.stream(
-                  type.getName().startsWith("org.tidewater.ledger.")
-                          || type.getName().startsWith("org.tidewater.protocol.")
+                  isPart && !SELDOM_USED.contains(type.getSimpleName())
                       ? type.getDeclaredFields()
                       : new Field[0])
               .filter(field ->
                   !Modifier.isStatic(field.getModifiers())
                       && !field.getType().isPrimitive()
                       && field.getType() != type)
-              .filter(Field::trySetAccessible)
-              .toArray(Field[]::new);
+              .map(Fixtures::handleOn)
+              .toArray(VarHandle[]::new);
         }
       };
 
@@ -57,10 +71,10 @@ public final class Fixtures {
   @SuppressWarnings("UnusedVariable") // Unless something keeps it, the compiler drops the loads.
   private long loaded;
 
-  /** Call it just before each entry. */
+  /** Call it just before each run of entries. */
   public void load(Object ledger) {
-    if (++entries >= FIRST_LISTING
-        && (Long.bitCount(entries) == 1 || entries % ENTRIES_A_LISTING == 0)) {
+    entries++;
+    if (entries == FIRST_LISTING || entries % ENTRIES_A_LISTING == SECOND_LISTING) {
       listed = new SoftReference<>(of(ledger).toArray());
     }
     Object[] objects = listed.get();
@@ -73,38 +87,51 @@ public final class Fixtures {
     }
   }
 
+  private static VarHandle handleOn(Field field) {
+    try {
+      return MethodHandles.privateLookupIn(field.getDeclaringClass(), MethodHandles.lookup())
+          .unreflectVarHandle(field);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("a ledger's classes are in no named module", e);
+    }
+  }
+
   public static List<Object> of(Object ledger) {
     List<Object> found = new ArrayList<>();
-    try {
-      visit(ledger, Collections.newSetFromMap(new IdentityHashMap<>()), found);
-    } catch (IllegalAccessException e) {
-      throw new IllegalStateException("its fields were made accessible", e);
-    }
+    visit(ledger, Collections.newSetFromMap(new IdentityHashMap<>(MOST_OBJECTS)), found);
     return found;
   }
 
-  private static void visit(@Nullable Object one, Set<Object> seen, List<Object> found)
-      throws IllegalAccessException {
+  private static void visit(@Nullable Object one, Set<Object> seen, List<Object> found) {
     if (one == null
         || one instanceof Enum<?>
         || found.size() == MOST_OBJECTS
-        || !seen.add(one)
-        || (one.getClass().isArray() && Array.getLength(one) > MOST_ARRAY_LENGTH)) {
+        || (one.getClass().isArray() && !isWorthLoading(Array.getLength(one)))
+        || !seen.add(one)) {
       return;
     }
     found.add(one);
-    for (Field field : FIELDS.get(one.getClass())) {
-      visit(field.get(one), seen, found);
+    for (VarHandle field : FIELDS.get(one.getClass())) {
+      visit((Object) field.get(one), seen, found);
     }
-    Collection<?> members =
-        switch (one) {
-          case List<?> list -> list;
-          case Map<?, ?> map -> map.values();
-          case Object[] array -> Arrays.asList(array);
-          default -> List.of();
-        };
-    for (Object member : members.size() <= MOST_MEMBERS ? members : List.of()) {
-      visit(member, seen, found);
+    if (one instanceof Object[] array) {
+      visitAll(Arrays.asList(array), seen, found);
+    } else if (one instanceof List<?> list) {
+      visitAll(list, seen, found);
+    } else if (one instanceof Map<?, ?> map && !map.isEmpty()) {
+      visitAll(map.values(), seen, found);
+    }
+  }
+
+  private static boolean isWorthLoading(int arrayLength) {
+    return arrayLength > 0 && arrayLength <= MOST_ARRAY_LENGTH;
+  }
+
+  private static void visitAll(Collection<?> members, Set<Object> seen, List<Object> found) {
+    if (members.size() <= MOST_MEMBERS) {
+      for (Object member : members) {
+        visit(member, seen, found);
+      }
     }
   }
 }
