@@ -59,6 +59,18 @@ class OverloadByNameTest {
     assertNoneIsLostOrLate(model);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void filesForALaterDayHoldUpNoTradeOfToday(boolean hasIds) {
+    LoadModel model = new LoadModel(2, Bottleneck.ALL_PROCESSORS, 50_000, 60).byName(hasIds);
+    model.buyersWhoRoundUp = hasIds ? 100 : 0;
+    model.addDate(20_000, 1, 2 * 86_400_000).forEach(model.trades::remove);
+    model.offerTo("i1", 4, 30_000);
+
+    assertNoneIsLostOrLate(model);
+    assertThat(model.trades).allMatch(Trade::isSettled);
+  }
+
   @Test
   void aColdStartAtEightTimesWhatItFirstCarries() {
     assertNoneIsLostOrLate(startCold(10));
@@ -86,7 +98,6 @@ class OverloadByNameTest {
 
   /** A dated trade needs notes even if it has an id. */
   @Test
-  @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
   void aDateThatOpensOnANetworkThatOthersOverload() {
     List.of(false, true).forEach(hasIds -> assertNoneIsLostOrLate(openDateInOverload(hasIds)));
   }
@@ -132,7 +143,6 @@ class OverloadByNameTest {
   }
 
   @Test
-  @ExpectedToFail(value = "flood-without-ids-expires", withExceptions = AssertionError.class)
   void andAStillGreaterOneWithNoIds() {
     List.of(1_500, 2_000, 3_000)
         .forEach(rate -> assertNoneIsLostOrLate(floodWithMostSellersAway(false, rate)));

@@ -447,6 +447,11 @@ final class Listing extends Row {
     set(DENIES, true);
   }
 
+  /** Its own deadline, or 0 if it only answers a stray note. */
+  long dueMillis() {
+    return get(DEADLINE);
+  }
+
   @Nullable Owed firstOwed() {
     return is(OWED) ? NOTES[Long.numberOfTrailingZeros(get(OWED))] : null;
   }
@@ -455,7 +460,7 @@ final class Listing extends Row {
     set(OWED, owes ? get(OWED) | note.bit() : get(OWED) & ~note.bit());
   }
 
-  Note note(Owed owed, long expiredMillis) {
+  Note note(Owed owed, Expiries expiries) {
     return switch (owed) {
       case OFFER ->
           state() == State.MATCHED
@@ -464,9 +469,9 @@ final class Listing extends Row {
       case TAKE -> new Note.Take(hash(), offer(), agreed().deadline(), agreed().date(), mark());
       case CONFIRM -> new Note.Confirm(hash(), taker(), settling());
       case AGREE -> new Note.Answer(hash(), taker(), true, 0);
-      case RETRACT -> new Note.Answer(hash(), taker(), false, expiredMillis);
+      case RETRACT -> new Note.Answer(hash(), taker(), false, expiries.throughMillis(pair()));
       case CANCEL -> new Note.Cancel(hash());
-      case WITHDRAW -> new Note.Withdraw(offer(), expiredMillis);
+      case WITHDRAW -> new Note.Withdraw(offer(), expiries.throughMillis(pair()));
       case REPLACE -> new Note.Replace(offer(), taker());
       case RETURN -> new Note.Return(hash());
       case INVITE -> new Note.Invite(hash(), taker());
