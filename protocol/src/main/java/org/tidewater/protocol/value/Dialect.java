@@ -23,7 +23,8 @@ public record Dialect(int lowest, int highest, int tradeLevel, int transferLevel
   /** A level is one byte. */
   public static final int LAST_LEVEL = 127;
 
-  public static final Dialect OF_THIS_RELEASE = new Dialect(FIRST_LEVEL, THIRD_LEVEL, 1, 1);
+  /** In digits, which {@code .ci/next-release} reads. */
+  public static final Dialect OF_THIS_RELEASE = new Dialect(1, 3, 1, 1);
 
   public Dialect {
     if (checkLevel(lowest) > checkLevel(highest)) {
