@@ -21,6 +21,8 @@ So no message changed, and a neighbour on 0.5.0 keeps them and gives them back. 
 An institution now gives a via with every LOCK, also a fund's. Its mask is new for each attempt, so it is noise outside, and it depends on no account.
 That costs one block of AES for each lock, four bytes on one link, and four in the parent's posting.
 
+It gives no via in testimony about a debit that a rebuild posted. At first it did, and a review found the leak: a fund's debit in suspense came back with another via than its lock had, while an own debit's was the same. A parent that withheld its vias could tell them apart too (`RebuildPrivacyTest.aRebuiltDebitDoesNotShowThatAFundPaid`).
+
 | Option | Why not |
 |---|---|
 | The buyer's tag or proof | No ledger stores either, and a transfer or a retry has no tag |
@@ -30,9 +32,9 @@ That costs one block of AES for each lock, four bytes on one link, and four in t
 
 ## What is left
 
-The first claim still takes the legs if nobody has the code: the parent that saw the lock lost the same span, or the lock was made by 0.5.0.
+The first claim still takes the legs if nobody has the code: the parent that saw the lock lost the same span, at once or between two losses of the institution, or the lock was made by 0.5.0.
 
-No mark can close that. One that is kept so many hops up is erased by a loss of one more ledger. Only the secret and the cut-off reach every witness, and the taker chooses neither: a ticket's secret is older than the taker, and after READY the cash root picks the cut-off.
+Keeping the parent's via, to give it back unchanged, would close the case of two losses. No mark can close the rest. One that is kept so many hops up is erased by a loss of one more ledger. Only the secret and the cut-off reach every witness, and the taker chooses neither: a ticket's secret is older than the taker, and after READY the cash root picks the cut-off.
 The two histories then leave the same bytes at every ledger, and only the desk knows which purchase it cancelled. Its claim is its word, as an allocation by the operator would be.
 
 ## Tests

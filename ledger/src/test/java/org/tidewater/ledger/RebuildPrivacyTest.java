@@ -4,14 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Via;
 
 /** What a rebuild shows a parent. */
 class RebuildPrivacyTest extends RebuildFixture {
@@ -32,6 +38,47 @@ class RebuildPrivacyTest extends RebuildFixture {
         .singleElement()
         .extracting(item -> ((Testimony.Posted) item).settlement().signedUnits())
         .isEqualTo(15L);
+  }
+
+  /** A via that came back changed for only one of the two would tell them apart. */
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+  void aRebuiltDebitDoesNotShowThatAFundPaid(boolean fundIsAway, boolean viasAreWithheld) {
+    net.fund("fund1", SHARE, 5);
+    backUp();
+    HashLock own = trade("beta", 5, 50).first.hash();
+    Handle funds = net.sell("fund1", 5, 50);
+    net.run();
+    net.buy("beta", funds);
+    net.run();
+    Map<HashLock, Via> before = listenTo("cust1", viasAreWithheld);
+    rebuild("alpha", fundIsAway ? new String[] {"fund1"} : new String[0]);
+    lies.clear();
+    Map<HashLock, Via> after = listenTo("alpha", false);
+
+    begin("cust1");
+    hear("cust1", "alpha");
+
+    HashLock paid = funds.first.hash();
+    assertThat(List.of(before, after)).allMatch(vias -> vias.keySet().containsAll(Set.of(own, paid)));
+    assertThat(after.get(paid).equals(before.get(paid)))
+        .isEqualTo(after.get(own).equals(before.get(own)));
+    assertThat(after.get(paid).isPresent()).isEqualTo(after.get(own).isPresent());
+  }
+
+  private Map<HashLock, Via> listenTo(String witness, boolean withholds) {
+    Map<HashLock, Via> vias = new HashMap<>();
+    lies.put(
+        witness,
+        items -> {
+          for (Testimony.Item item : items) {
+            if (item instanceof Testimony.Posted one) {
+              vias.put(one.settlement().attempt().hash(), one.via());
+            }
+          }
+          return withholds ? withoutMarks(items) : items;
+        });
+    return vias;
   }
 
   @Test

@@ -326,8 +326,9 @@ final class Deposer {
                   .seal(new Seals.Subject(holder, position, attempt, kind, direction, leg), other);
       return new Testimony.Posted(position, settlement, receipt.via(), seal, scope);
     }
+    // A rebuilt debit's via could differ from its lock's, and so show whether a fund paid.
     Via via =
-        isHub || settlement.isDebit()
+        isHub || (settlement.isDebit() && !receipt.rebuilt())
             ? context
                 .seals()
                 .via(
