@@ -10,7 +10,7 @@ That proof assumes that F was free to go on with X. It need not be.
 
 ## The rule
 
-1. Once F and L have both seen X's connection close, F **pledges** to neither hear X nor speak to it. L does the same.
+1. Once F and L have both seen X's connection close, called it and been refused, F **pledges** to neither hear X nor speak to it. L does the same.
 2. L **holds** the pledge once its log and term have reached F's at that moment. Every later majority includes L.
 3. A starting F whose pledge L holds takes L's word alone, and is bound by that pledge again.
 4. L renounces the pledge when either of them hears X. Only that frees F.
@@ -24,7 +24,8 @@ That proof assumes that F was free to go on with X. It need not be.
 | Pledge over silence too | It would cover a machine that loses power. But if X was only cut off and L then dies, F and X are a live majority that must wait. That breaks promise 2 |
 | A pledge that runs out | It bounds that wait, but safety would rest on two clocks. A paused machine's can stand still |
 | Pledge at a planned stop | It would be safe beside a silent X. A node has no orderly stop to do it in |
-| **Pledge when both have seen the connection close** | Chosen. An X that restarts needs both its peers in any case |
+| Pledge when both have seen the connection close | Built first. A review found that a live X which hears no receipts hangs up too, so it broke promise 2 in the same way |
+| **Pledge when both have been refused at its address** | Chosen. An X that restarts needs both its peers in any case. A planned stop is refused too |
 
 ## What we got wrong
 
@@ -35,8 +36,8 @@ That proof assumes that F was free to go on with X. It need not be.
 
 ## The price
 
-If X's connection closes while X lives, X is then cut off, and L dies before X is heard again, F and X wait for L or for a vouch. F's log says so, with the command.
+If a firewall refuses for an X that lives, and L dies before X is heard again, F and X [wait for L or for a vouch](bugs/pact-outlives-partner.md). F's log says so, with the command.
 
 ## Tests
 
-`model/pact.pml` holds in 5.6 million states, and loses a write without any one of its seven rules. `PactTest` has the scripts. The simulator's kills close connections, and so do one in twenty of its lost packets.
+`model/pact.pml` holds in 5.6 million states, and loses a write without any one of its seven rules. `PactTest` has the scripts. The simulator's kills close connections, and so do one in twenty of its lost packets. Only a host that is down refuses the call that follows, so only the model and the scripts pledge over a live X. `PeerNetworkTest` tells the two apart on real sockets.

@@ -16,7 +16,7 @@ It cannot prove from its own disk that the disk is not an old copy, and one othe
 
 At a covered ledger, [the keeper](../keeper.md) stands in for the silent replica. The two close its run and take a turn at the referee, so nothing can have left the ledger without them.
 
-If the two saw the third's connection close, they [make a pact](../pact.md), and need no keeper.
+If the two were refused at the third's address, they [make a pact](../pact.md), and need no keeper.
 
 The cash root has no referee, and an uncovered ledger no run. If the third has only fallen silent there, no fix is possible while the follower stays free to go on with it, and while a replica may return with an old disk. Call the survivor L, the one that restarts F, and the silent one X.
 

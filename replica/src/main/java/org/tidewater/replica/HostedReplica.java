@@ -244,6 +244,14 @@ final class HostedReplica {
     }
   }
 
+  void refused(HostId host) {
+    int peer = config.members().indexOf(host);
+    if (peer >= 0) {
+      wake();
+      member.refused(peer);
+    }
+  }
+
   void suspect(HostId silent) {
     int leader = member.raft().leader();
     if (leader != Vote.NOBODY && config.members().get(leader).equals(silent)) {

@@ -141,6 +141,11 @@ final class Machine implements Background, Clock, Observer {
     dueMillis = 0;
   }
 
+  void refused(Machine peer) {
+    host.refused(peer.config.id());
+    dueMillis = 0;
+  }
+
   void tick() {
     if (!backgroundHeld && !background.isEmpty()) {
       background.remove().run();

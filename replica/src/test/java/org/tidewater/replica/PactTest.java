@@ -5,10 +5,12 @@ import static org.tidewater.replica.Rig.RESERVE;
 import static org.tidewater.replica.Rig.SELLER;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.KeeperStatus.State;
 import org.tidewater.replica.answer.ReplicaStatus.Phase;
@@ -30,14 +32,22 @@ class PactTest extends KeptNetwork {
   /** As when a process ends on a machine that stays up. */
   private void kill(Machine victim) {
     victim.kill();
-    hangUp(victim);
+    refuse(victim);
   }
 
   private void hangUp(Machine from) {
+    tellPeers(from, peer -> peer.lost(from));
+  }
+
+  private void refuse(Machine from) {
+    tellPeers(from, peer -> { peer.lost(from); peer.refused(from); });
+  }
+
+  private void tellPeers(Machine from, Consumer<Machine> news) {
     rig.run(5);
     rig.group(from.ledger()).stream()
         .filter(peer -> peer.isRunning() && !peer.equals(from))
-        .forEach(peer -> peer.lost(from));
+        .forEach(news);
     rig.run(20);
   }
 
@@ -137,11 +147,36 @@ class PactTest extends KeptNetwork {
     assertHas(RESERVE, "confirmed");
   }
 
+  /** A replica that hears nothing gives up its connections, and still listens. */
+  @Test
+  void aThirdThatOnlyHungUpServesWithTheOneThatOutlivesTheLeader() {
+    third.paused = true;
+    hangUp(third);
+    rig.run(2_000);
+
+    leader.cutPower();
+    third.paused = false;
+
+    open(RESERVE, "later");
+  }
+
+  @Test
+  @ExpectedToFail(value = "pact-outlives-partner", withExceptions = AssertionError.class)
+  void soDoesOneWhoseFirewallRefusedThem() {
+    third.paused = true;
+    refuse(third);
+
+    leader.cutPower();
+    third.paused = false;
+
+    open(RESERVE, "later");
+  }
+
   /** The third was never dead. Its partner's word would be false if the follower went with it. */
   @Test
   void oneThatHasPledgedWaitsForItsPartnerOrAnOperator() {
     third.paused = true;
-    hangUp(third);
+    refuse(third);
     rig.drop = frame -> frame.touches(leader);
     third.paused = false;
     rig.run(10_000);
@@ -155,9 +190,10 @@ class PactTest extends KeptNetwork {
   }
 
   @Test
-  void aConnectionThatClosesBetweenTheFollowersAloneBindsNobody() {
+  void aRefusalBetweenTheFollowersAloneBindsNobody() {
     rig.drop = frame -> frame.touches(follower) && frame.touches(third);
     follower.lost(third);
+    follower.refused(third);
     rig.run(3_000);
     rig.drop = _ -> false;
 

@@ -322,11 +322,15 @@ public final class GroupMember {
     return fitness.isDiverged();
   }
 
+  /** Nothing listens at a peer's address. */
+  public void refused(int peer) {
+    if (peer != context.self()) {
+      pact.refused(peer);
+    }
+  }
+
   /** A peer's connection has closed, as it does at once when its process ends. */
   public void lost(int peer) {
-    if (peer != context.self()) {
-      pact.lost(peer);
-    }
     if (fitness.isRunning() && peer != context.self() && raft().leader() == peer) {
       raft().giveUpOnLeader();
     }

@@ -11,12 +11,12 @@ import org.tidewater.replica.wire.PeerMessage.Terms.Pledge;
 import org.tidewater.replica.wire.ReplicaStanding;
 
 /**
- * Lets two replicas of three restart in turn while the third is dead. Once both have seen its
- * connection close, each <em>pledges</em> to work only with the other. Whoever holds a pledge then
+ * Lets two replicas of three restart in turn while the third is dead. Once both have been refused
+ * at its address, each <em>pledges</em> to work only with the other. Whoever holds a pledge then
  * has every entry that its giver can have acknowledged, so its word alone lets that giver rejoin.
  *
  * <p>A holder may renounce a pledge at any time, and does once the third is heard. Only that frees
- * the giver, so the two never pledge over mere silence: the third may be the one that survives.
+ * the giver, so the two never pledge over silence or a closed connection: the third may be the one that survives.
  * {@code model/pact.pml} has the same rules.
  */
 public final class Pact {
@@ -32,7 +32,7 @@ public final class Pact {
 
   /** Its dealings with one peer. */
   private static final class Side {
-    /** Its connection has closed, and it has said nothing since. */
+    /** Nothing listened at its address, and it has said nothing since. */
     boolean gone;
 
     long heardMillis;
@@ -88,7 +88,7 @@ public final class Pact {
     return Vote.NOBODY;
   }
 
-  public void lost(int peer) {
+  public void refused(int peer) {
     if (!sides.isEmpty()) {
       sides.get(peer).gone = true;
       everNeeded = true;

@@ -180,6 +180,7 @@ final class RunningHost implements AutoCloseable {
     HttpApi api =
         loop.executor().submit(() -> api(host, credentials)).syncUninterruptibly().getNow();
     connections.network().onLost(host::lost);
+    connections.network().onRefused(host::refused);
     open("peerListen", () -> connections.listen(config.peerListen(), host));
     NodeTls tls = connections.tls();
     Consumer<Channel> serveClient = channel -> api.configure(tls.secure(channel));

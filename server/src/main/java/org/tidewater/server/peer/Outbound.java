@@ -10,6 +10,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -68,6 +69,12 @@ final class Outbound {
     long noteAbsent();
 
     void notePresent();
+
+    /** Nothing listens at its address. */
+    void noteRefusal();
+
+    /** Whether it has hung up, and only a call can tell whether it lives. */
+    boolean isMissed();
 
     Map<LedgerName, Command.Stop> stops();
   }
@@ -220,9 +227,17 @@ final class Outbound {
     var _ =
         connecting.addListener(_ -> {
           if (!connecting.isSuccess()) {
-            loop.post(() -> down("no connection"));
+            loop.post(() -> unanswered(connecting.cause()));
           }
         });
+  }
+
+  private void unanswered(Throwable cause) {
+    // A timeout has the same type. Only the text tells them apart.
+    if (cause instanceof ConnectException && cause.toString().contains("Connection refused")) {
+      peer.noteRefusal();
+    }
+    down("no connection");
   }
 
   private void established(FrameWriter writer) {
@@ -256,6 +271,9 @@ final class Outbound {
     backoffMillis = Math.clamp(2 * backoffMillis, FIRST_BACKOFF_MILLIS, LONGEST_BACKOFF_MILLIS);
     if (!everSeen) {
       backoffMillis = Math.max(backoffMillis, peer.noteAbsent());
+    }
+    if (peer.isMissed() && !loop.executor().isShuttingDown()) {
+      open();
     }
     openAtLeisure();
   }

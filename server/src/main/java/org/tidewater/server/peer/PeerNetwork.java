@@ -72,7 +72,12 @@ public final class PeerNetwork implements Network {
   private final Map<HostId, Channel> inbound = new HashMap<>();
   private final Set<HostId> absentees = new HashSet<>();
   private final SequencedSet<Channel> unidentified = new LinkedHashSet<>();
+
+  /** This operator's hosts that have hung up, and have neither come back nor refused a call. */
+  private final Set<HostId> missed = new HashSet<>();
+
   private Consumer<HostId> lost = _ -> {};
+  private Consumer<HostId> refused = _ -> {};
   private final Map<String, Long> lastEditionNanos = new HashMap<>();
   private @Nullable Switchover switchover;
   private long refusedConnections;
@@ -249,6 +254,21 @@ public final class PeerNetwork implements Network {
     lost = listener;
   }
 
+  /** Tells {@code listener} of each lost host of this operator at whose address nothing listens. */
+  public void onRefused(Consumer<HostId> listener) {
+    refused = listener;
+  }
+
+  private void miss(HostId host) {
+    lost.accept(host);
+    Operator operator = directory.operatorOf(host);
+    Outbound back = operator != null && operator.name().equals(directory.own().name()) ? connectionTo(host) : null;
+    if (back != null && !loop.executor().isShuttingDown()) {
+      missed.add(host);
+      back.open();
+    }
+  }
+
   /** Has replicas of different rules tell each other of the switch. Call it before listening. */
   public void exchangeStops(Switchover own) {
     switchover = own;
@@ -318,6 +338,7 @@ public final class PeerNetwork implements Network {
   /** Takes an authenticated connection as the only one from its host. */
   void admit(Hello hello, Channel channel) {
     unidentified.remove(channel);
+    missed.remove(hello.from());
     NodeTls.closeAtExpiry(channel);
     Channel earlier = inbound.put(hello.from(), channel);
     if (earlier != null) {
@@ -327,7 +348,7 @@ public final class PeerNetwork implements Network {
         channel,
         () -> {
           if (isCurrent(hello.from(), channel)) {
-            lost.accept(hello.from());
+            miss(hello.from());
           }
         });
     Outbound back = outbound.get(hello.from());
@@ -390,6 +411,18 @@ public final class PeerNetwork implements Network {
     @Override
     public void notePresent() {
       absentees.remove(host);
+    }
+
+    @Override
+    public void noteRefusal() {
+      if (missed.remove(host)) {
+        refused.accept(host);
+      }
+    }
+
+    @Override
+    public boolean isMissed() {
+      return missed.contains(host);
     }
 
     @Override

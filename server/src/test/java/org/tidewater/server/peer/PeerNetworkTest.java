@@ -110,6 +110,28 @@ class PeerNetworkTest {
   }
 
   @Test
+  void aReplicaThatHangsUpHasEndedOnlyOnceNothingListensAtItsAddress() throws Exception {
+    BlockingQueue<String> news = new LinkedBlockingQueue<>();
+    try (ServerSocket deaf = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = Address.loopback(deaf.getLocalPort());
+      PeerNetwork network = network("harbor-0", newLoop(), new HostId("harbor-1"));
+      network.onLost(host -> news.add("lost " + host));
+      network.onRefused(host -> news.add("refused by " + host));
+      port = freePort();
+      network.listen(port, (_, _) -> {});
+      assertThat(isAccepted(HARBOR.issue(LOOPBACK), "harbor-1", "harbor-0")).isTrue();
+      assertThat(news.take()).isEqualTo("lost harbor-1");
+
+      for (int call = 0; call < 3; call++) {
+        deaf.accept().close();
+      }
+      assertThat(news).isEmpty();
+    }
+
+    assertThat(news.take()).isEqualTo("refused by harbor-1");
+  }
+
+  @Test
   void revokingClosesAnOpenConnectionAndKeepsItsCertificateOut() throws Exception {
     Identity stolen = ALDER.issue(LOOPBACK);
     try (Socket open = connect(stolen, "alder-1", "harbor-0")) {

@@ -30,7 +30,7 @@ public final class KeeperMachine {
     this.world = world;
     this.id = id;
     this.vault = new SimulatedVault(world.timeline(), world.dice().fork("vault " + id));
-    world.wires().attach(id, new Endpoint(this::receive, _ -> {}));
+    world.wires().attach(id, new Endpoint(this::receive, () -> true, _ -> {}, _ -> {}));
   }
 
   public HostId id() {

@@ -60,7 +60,7 @@ public final class SimulatedMachine {
     this.dice = world.dice().fork("machine " + config.id());
     this.drive = new Drive(dice.fork("drive"));
     this.syncMicros = dice.between(100, SLOWEST_SOUND_SYNC_MICROS);
-    world.wires().attach(config.id(), new Endpoint(this::receive, this::lost));
+    world.wires().attach(config.id(), new Endpoint(this::receive, this::isUp, this::lost, this::refused));
   }
 
   public HostId id() {
@@ -267,6 +267,10 @@ public final class SimulatedMachine {
 
   void lost(HostId peer) {
     host().ifPresent(host -> input(() -> host.lost(peer)));
+  }
+
+  private void refused(HostId peer) {
+    host().ifPresent(host -> input(() -> host.refused(peer)));
   }
 
   void count(CrashPoint operation) {

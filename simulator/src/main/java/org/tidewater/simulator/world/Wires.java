@@ -30,7 +30,16 @@ public final class Wires {
                 timeline,
                 dice.fork(from + ">" + to),
                 p -> receiver.receiver().accept(from, p),
-                () -> receiver.onHangUp().accept(from)));
+                () -> callBack(from, to, receiver)));
+  }
+
+  /** A host that is hung up on calls back, and is refused if nothing listens. */
+  private void callBack(HostId from, HostId to, Endpoint receiver) {
+    receiver.onHangUp().accept(from);
+    Endpoint sender = machines.get(from);
+    if (sender != null && !sender.listens().getAsBoolean() && !isBlocked(to, from)) {
+      receiver.onRefusal().accept(from);
+    }
   }
 
   /** Whether it is cut or clogged. Asking lays no wire, which would change a run. */
