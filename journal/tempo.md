@@ -26,6 +26,17 @@ A leader with a host to itself and near followers keeps its fixed beat. Its mach
 
 **Privacy.** A parent must not see local work in the bookmarks. So they leave their fixed 50 ms only while neighbours' messages keep the ledger to the beat, and their phase comes only from entries that held such messages. The parent then sees the same beat in its link.
 
+**That was not enough, as a review found.** An institution that shared a loop with one fund also followed the load, and the load and the commits' times include moves, internal trades and large blocks.
+A parent could read both from the beat, the tick and the bookmark's phase. In 0.5.0 only a distant leader's beat followed anything, and that was the machine's load, not its own thread's. The simulator's twin runs could not see it, since their load is drawn at random.
+
+| Option | Verdict |
+|---|---|
+| List it among the promise's limits | Done first. It bought speed with privacy |
+| Follow only the time spent on neighbours' messages | One entry holds both kinds of work, and a fund's messages are internal too |
+| **Follow the load only on a packed loop:** eight or more ledgers that are not funds | Chosen. Any other paces as 0.5.0 did, with no tick, no slack and a bookmark every 50 ms |
+
+A packed loop still shows the load of all its ledgers together, and so one ledger's if the rest are idle. The figures below were taken before this rule, and a loop of fewer than eight hubs no longer gains from them.
+
 ## What each part gains
 
 86 ledgers by name at 1,000 a second, on four cores of a busy machine. The stretch was forced, and changed every 10 s within one run. The first round was cold, and is left out. Cores leave out the compilers.

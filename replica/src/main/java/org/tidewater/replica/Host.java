@@ -99,7 +99,7 @@ public final class Host implements AutoCloseable {
             advanced,
             new SteadyClock(ports.clock()),
             new Stalls(),
-            new Tempo(ports.clock()::fullPercent),
+            Tempo.of(config.replicas().stream().filter(one -> !one.ledger().isFund()).count(), ports.clock()),
             new WorkBudget(),
             new BaseQuota(),
             new EntryBody(),

@@ -138,7 +138,7 @@ public final class Pace {
     if (millis == Long.MAX_VALUE || !host.isBusy(nowMillis)) {
       return millis;
     }
-    long partMillis = hostBeatMillis(place);
+    long partMillis = busyBeatMillis();
     while (partMillis > LONGEST_TIMER_DELAY_MILLIS) {
       partMillis /= 2;
     }
@@ -147,12 +147,12 @@ public final class Pace {
 
   /**
    * When to place the bookmark that follows one placed now. Clients wait for it, so where entries
-   * keep to a shared beat it comes just after most have committed. The parent must not see local
+   * keep to a packed host's beat it comes just after most have committed. The parent must not see local
    * work, so only neighbours' messages decide that, and they show it that beat already.
    */
   public long nextBookmarkMillis(long nowMillis) {
     boolean usesEveryBeat = place.isShared() && freeMillis > nowMillis + 2 * ownBeatMillis;
-    if (!usesEveryBeat && !host.isBusy(nowMillis)) {
+    if (!host.isPacked() || (!usesEveryBeat && !host.isBusy(nowMillis))) {
       return multipleAfter(nowMillis, BOOKMARK_MILLIS);
     }
     long beatMillis = hostBeatMillis(Place.SHARED_LEAF);
@@ -173,7 +173,11 @@ public final class Pace {
   }
 
   private long beatAfter(long millis) {
-    return multipleAfter(millis, hostBeatMillis(place));
+    return multipleAfter(millis, busyBeatMillis());
+  }
+
+  private long busyBeatMillis() {
+    return host.isPacked() ? hostBeatMillis(place) : ownBeatMillis;
   }
 
   private long hostBeatMillis(Place shared) {
@@ -205,23 +209,27 @@ public final class Pace {
   }
 
   /**
-   * A leader with a host to itself keeps its beat, since its operator pays for the time that it
+   * Unless its host is packed a leader keeps its beat, since its operator pays for the time that it
    * leaves idle. A distant one makes up for its slow commits with shorter beats, but only with time
    * that is spare. When a site is lost, all leaders become distant just as they crowd onto the
    * machines that are left. See journal/three-sites.md.
    */
   private double stretch() {
-    if (!place.isShared() && distanceMillis.getAsLong() < DISTANT_MILLIS) {
+    if (!followsHost() && distanceMillis.getAsLong() < DISTANT_MILLIS) {
       return 1;
     }
     host.follow();
     return place.holds() ? host.stretch() : Math.min(host.stretch(), 1);
   }
 
+  private boolean followsHost() {
+    return place.isShared() && host.isPacked();
+  }
+
   public void proposed(long messages, boolean full, long nowMillis) {
     double stretch = stretch();
     long beat =
-        place.isShared() ? hostBeatMillis(place) : Math.max(1, (long) (place.beatMillis * stretch));
+        followsHost() ? hostBeatMillis(place) : Math.max(1, (long) (place.beatMillis * stretch));
     holdMillis = place.isShared() ? (int) beat : Math.max(1, (int) (nearHoldMillis * stretch));
     if (freeMillis > nowMillis) {
       // As many beats stay used, or each change would free a burst.

@@ -1,11 +1,15 @@
 package org.tidewater.replica.write;
 
 import java.util.function.IntSupplier;
+import org.tidewater.replica.port.Clock;
 
 /**
  * The one controller of a host's beats. They are short while its machine has room, and long when
  * its processors are full or its commits are slow, since fewer and fuller entries cost less.
  * Nothing here bears on safety. See journal/tempo.md.
+ *
+ * <p>Only a <em>packed</em> host does that. On any other, the load and the commits' times are one
+ * firm's, and a neighbour that timed the beat would see its internal work.
  *
  * <p>A small ledger never uses up its own beats, and each entry between beats costs its host a sync
  * and a packet for every follower, keeper and neighbour. So once a host's leaders together make
@@ -49,6 +53,10 @@ public final class Tempo {
    */
   private static final double LEAST_PART_OF_A_COMMIT = 0.5;
 
+  /** More ledgers than one firm has, apart from its funds. */
+  private static final int PACKED_LEDGERS = 8;
+
+  private final boolean packed;
   private final IntSupplier fullPercent;
   private int lastPercent;
   private double stretch = LEAST_STRETCH;
@@ -62,9 +70,23 @@ public final class Tempo {
   /** The same without the distance to the followers, and for each hub's beat in an entry's own. */
   private double commitMillisAUnit;
 
-  /** {@code fullPercent} says how little processor time is left for this host. */
-  public Tempo(IntSupplier fullPercent) {
+  /** Of a packed host. {@code fullPercent} says how little processor time is left for it. */
+  Tempo(IntSupplier fullPercent) {
+    this(true, fullPercent);
+  }
+
+  private Tempo(boolean packed, IntSupplier fullPercent) {
+    this.packed = packed;
     this.fullPercent = fullPercent;
+  }
+
+  /** Of a host with so many ledgers that are not funds. */
+  public static Tempo of(long ledgers, Clock clock) {
+    return ledgers >= PACKED_LEDGERS ? new Tempo(clock::fullPercent) : new Tempo(false, clock::busyPercent);
+  }
+
+  boolean isPacked() {
+    return packed;
   }
 
   /** Reading the machine's load is dear for a host that is idle, so only work does it. */
@@ -86,6 +108,9 @@ public final class Tempo {
    * The hubs' beat. Every other on the host is a multiple, so that they share syncs and packets.
    */
   int unitMillis() {
+    if (!packed) {
+      return HUB_BEAT_MILLIS;
+    }
     double millis = Math.max(HUB_BEAT_MILLIS * stretch, LEAST_PART_OF_A_COMMIT * commitMillisAUnit);
     return (int) Math.round(Math.min(millis, HUB_BEAT_MILLIS * MOST_STRETCH));
   }
@@ -133,6 +158,9 @@ public final class Tempo {
    * waking for many packets leaves more time for everybody.
    */
   public long napUntilMillis(long nowMillis) {
+    if (!packed) {
+      return 0;
+    }
     follow();
     int tickMillis = stretch > 1 ? unitMillis() / TICKS_A_BEAT : 0;
     return tickMillis == 0 ? 0 : nowMillis + tickMillis;

@@ -11,6 +11,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.tidewater.replica.port.Clock;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class PaceTest {
@@ -186,6 +187,46 @@ class PaceTest {
     }
 
     assertThat(pace.nextBookmarkMillis(2_400)).isEqualTo(2_450);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "100, 0", "0, 900"})
+  void oneFirmsHostShowsNeitherItsLoadNorItsCommits(int percent, int commitMillis) {
+    Tempo host = Tempo.of(7, new Loaded(percent, percent));
+    Pace pace = busyLeaf(host);
+    for (int entry = 0; entry < 1_000; entry++) {
+      pace.committed(commitMillis);
+    }
+    pace.proposed(1, false, 2_400);
+
+    assertThat(pace.dueMillis(0, 1, 2_400)).isEqualTo(2_440);
+    assertThat(pace.nextBookmarkMillis(2_400)).isEqualTo(2_450);
+    assertThat(host.napUntilMillis(2_400)).isZero();
+    assertThat(host.slackMillis()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, 10", "8, 80"})
+  void onlyAPackedHostFollowsItsOwnThread(int ledgers, int beatMillis) {
+    Tempo host = Tempo.of(ledgers, new Loaded(0, 100));
+    Pace distant = new Pace(Pace.Place.SHARED_LEAF, 3, () -> 20, host);
+    for (int entry = 0; entry < 100; entry++) {
+      distant.proposed(1, false, 2_400);
+    }
+
+    assertThat(distant.dueMillis(0, 1, 2_400)).isEqualTo(2_400 + beatMillis);
+  }
+
+  private record Loaded(int busyPercent, int fullPercent) implements Clock {
+    @Override
+    public long monotonicMillis() {
+      return 0;
+    }
+
+    @Override
+    public long wallMillis() {
+      return 0;
+    }
   }
 
   @ParameterizedTest
