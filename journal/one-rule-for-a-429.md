@@ -22,8 +22,11 @@ Each row is one run of 35 s, with the quick compiler only, on a machine whose lo
 | The learnt ranks also apply between queues | 475, 229, 141, 296, 378 | 64,712 |
 | And the host's queue refuses by rank | 305, 275, 443, 1,597, 1,951 | 25,038 |
 | And a budget of 300 ms | 1,466, 1,511, 1,276, 1,074, 1,051 | 0 |
+| As built, with a budget of 100 to 300 ms and other changes up to `a9c4a117` | 1,233, 1,476, 1,104, 1,362, 1,519 | Not counted |
 
-The second row's change gained nothing that could be told from noise, and was taken out again. The last row still has it.
+The second row's change gained nothing that could be told from noise, and was taken out again.
+
+A machine that is short of processor does better too. At 500 trades a second with both compilers, which took half of the 4 cores, 41% of the ideal count settled before and 66% after. There were 21 elections before and none after, with no fault. These too are single runs, and the later build has those other changes.
 
 ## Notes
 
