@@ -60,7 +60,8 @@ class RebuildPrivacyTest extends RebuildFixture {
     hear("cust1", "alpha");
 
     HashLock paid = funds.first.hash();
-    assertThat(List.of(before, after)).allMatch(vias -> vias.keySet().containsAll(Set.of(own, paid)));
+    assertThat(List.of(before, after))
+        .allMatch(vias -> vias.keySet().containsAll(Set.of(own, paid)));
     assertThat(after.get(paid).equals(before.get(paid)))
         .isEqualTo(after.get(own).equals(before.get(own)));
     assertThat(after.get(paid).isPresent()).isEqualTo(after.get(own).isPresent());

@@ -99,7 +99,9 @@ public final class Host implements AutoCloseable {
             advanced,
             new SteadyClock(ports.clock()),
             new Stalls(),
-            Tempo.of(config.replicas().stream().filter(one -> !one.ledger().isFund()).count(), ports.clock()),
+            Tempo.of(
+                config.replicas().stream().filter(one -> !one.ledger().isFund()).count(),
+                ports.clock()),
             new WorkBudget(),
             new BaseQuota(),
             new EntryBody(),

@@ -40,7 +40,12 @@ class PactTest extends KeptNetwork {
   }
 
   private void refuse(Machine from) {
-    tellPeers(from, peer -> { peer.lost(from); peer.refused(from); });
+    tellPeers(
+        from,
+        peer -> {
+          peer.lost(from);
+          peer.refused(from);
+        });
   }
 
   private void tellPeers(Machine from, Consumer<Machine> news) {

@@ -16,8 +16,8 @@ import org.tidewater.replica.wire.ReplicaStanding;
  * has every entry that its giver can have acknowledged, so its word alone lets that giver rejoin.
  *
  * <p>A holder may renounce a pledge at any time, and does once the third is heard. Only that frees
- * the giver, so the two never pledge over silence or a closed connection: the third may be the one that survives.
- * {@code model/pact.pml} has the same rules.
+ * the giver, so the two never pledge over silence or a closed connection: the third may be the one
+ * that survives. {@code model/pact.pml} has the same rules.
  */
 public final class Pact {
   private static final int REPEAT_MILLIS = 1_000;

@@ -147,8 +147,8 @@ public final class Pace {
 
   /**
    * When to place the bookmark that follows one placed now. Clients wait for it, so where entries
-   * keep to a packed host's beat it comes just after most have committed. The parent must not see local
-   * work, so only neighbours' messages decide that, and they show it that beat already.
+   * keep to a packed host's beat it comes just after most have committed. The parent must not see
+   * local work, so only neighbours' messages decide that, and they show it that beat already.
    */
   public long nextBookmarkMillis(long nowMillis) {
     boolean usesEveryBeat = place.isShared() && freeMillis > nowMillis + 2 * ownBeatMillis;

@@ -82,7 +82,9 @@ public final class Tempo {
 
   /** Of a host with so many ledgers that are not funds. */
   public static Tempo of(long ledgers, Clock clock) {
-    return ledgers >= PACKED_LEDGERS ? new Tempo(clock::fullPercent) : new Tempo(false, clock::busyPercent);
+    return ledgers >= PACKED_LEDGERS
+        ? new Tempo(clock::fullPercent)
+        : new Tempo(false, clock::busyPercent);
   }
 
   boolean isPacked() {

@@ -11,8 +11,8 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.tidewater.replica.port.Clock;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.tidewater.replica.port.Clock;
 
 class PaceTest {
   @Test

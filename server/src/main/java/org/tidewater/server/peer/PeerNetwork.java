@@ -262,7 +262,10 @@ public final class PeerNetwork implements Network {
   private void miss(HostId host) {
     lost.accept(host);
     Operator operator = directory.operatorOf(host);
-    Outbound back = operator != null && operator.name().equals(directory.own().name()) ? connectionTo(host) : null;
+    Outbound back =
+        operator != null && operator.name().equals(directory.own().name())
+            ? connectionTo(host)
+            : null;
     if (back != null && !loop.executor().isShuttingDown()) {
       missed.add(host);
       back.open();

@@ -6,4 +6,8 @@ import java.util.function.Consumer;
 import org.tidewater.replica.port.HostId;
 
 /** What a wire leads to. */
-record Endpoint(BiConsumer<HostId, byte[]> receiver, BooleanSupplier listens, Consumer<HostId> onHangUp, Consumer<HostId> onRefusal) {}
+record Endpoint(
+    BiConsumer<HostId, byte[]> receiver,
+    BooleanSupplier listens,
+    Consumer<HostId> onHangUp,
+    Consumer<HostId> onRefusal) {}

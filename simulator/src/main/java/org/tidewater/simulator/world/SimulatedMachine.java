@@ -60,7 +60,9 @@ public final class SimulatedMachine {
     this.dice = world.dice().fork("machine " + config.id());
     this.drive = new Drive(dice.fork("drive"));
     this.syncMicros = dice.between(100, SLOWEST_SOUND_SYNC_MICROS);
-    world.wires().attach(config.id(), new Endpoint(this::receive, this::isUp, this::lost, this::refused));
+    world
+        .wires()
+        .attach(config.id(), new Endpoint(this::receive, this::isUp, this::lost, this::refused));
   }
 
   public HostId id() {
