@@ -130,12 +130,10 @@ final class Applier {
     link.acknowledge(delivery.acknowledged());
     long position = link.received();
     int count = delivery.messages().size();
-    if (position == 0) {
-      parts.context.levels().noteFirstUse();
-    }
     int fresh = link.accept(delivery.firstPosition(), count);
     if (fresh > 0) {
       parts.rebuild.noteHeard(link);
+      parts.succession.noteHeard(link);
     }
     for (int i = count - fresh; i < count; i++) {
       parts.context.setMessagePosition(++position);

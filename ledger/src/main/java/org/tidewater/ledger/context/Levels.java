@@ -180,7 +180,11 @@ public final class Levels {
     return linksTold != links && dialect.highest() > Dialect.FIRST_LEVEL;
   }
 
-  /** A link has brought its first message, so that neighbour may now be told. */
+  public boolean hasTold(LedgerName neighbour) {
+    return told.containsKey(neighbour);
+  }
+
+  /** A neighbour that has been told nothing has sent a message, so it may now be told. */
   public void noteFirstUse() {
     linksTold = 0;
   }
@@ -188,7 +192,7 @@ public final class Levels {
   /**
    * What that neighbour has yet to be told, or null.
    *
-   * @param isInUse whether it has sent anything. A link that has not moved is evidence at a start
+   * @param isInUse whether the link moves anyway. One that has not moved is evidence at a start
    */
   public @Nullable Speaks newsFor(LedgerName neighbour, boolean isInUse) {
     boolean isInHouse =

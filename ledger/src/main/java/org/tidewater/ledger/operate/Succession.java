@@ -18,6 +18,9 @@ public final class Succession {
   private final BooleanSupplier tradesByName;
   private Command.@Nullable Stop last;
 
+  /** Who has sent messages in this command, and has been told nothing yet. */
+  private @Nullable LedgerName newcomer;
+
   public Succession(Levels levels, Links links, BooleanSupplier tradesByName) {
     this.tradesByName = tradesByName;
     this.levels = levels;
@@ -50,14 +53,24 @@ public final class Succession {
             .anyMatch(neighbour -> levels.newsFor(neighbour, isInUse(neighbour)) != null);
   }
 
+  public void noteHeard(Link link) {
+    if (!levels.hasTold(link.neighbour())) {
+      newcomer = link.neighbour();
+      levels.noteFirstUse();
+    }
+  }
+
+  /** Use under an earlier release does not count, or an upgrade would outdate every backup. */
   private boolean isInUse(LedgerName neighbour) {
-    return links.get(neighbour).received() > 0;
+    return neighbour.equals(newcomer)
+        || (levels.hasTold(neighbour) && links.get(neighbour).received() > 0);
   }
 
   public void tellNeighbours() {
     if (levels.mayHaveNews(links.count())) {
       levels.tell(links.all().stream().map(Link::neighbour).toList(), this::isInUse, this::send);
     }
+    newcomer = null;
     // Only beside other messages, since a link that has not moved is evidence at a start.
     LedgerName custodian = tradesByName.getAsBoolean() ? levels.unasked() : null;
     if (custodian != null && links.get(custodian).backlog() > 0) {
@@ -66,7 +79,7 @@ public final class Succession {
   }
 
   public void tellAgain(Link reopened) {
-    levels.tellOne(reopened.neighbour(), isInUse(reopened.neighbour()), this::send);
+    levels.tellOne(reopened.neighbour(), reopened.received() > 0, this::send);
   }
 
   private record Stored(Command.@Nullable Stop last) {}
