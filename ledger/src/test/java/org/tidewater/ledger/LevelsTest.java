@@ -128,6 +128,12 @@ class LevelsTest {
         .whyUnfit(CUSTODIAN);
   }
 
+  /** A level is offered only on a link that moves. */
+  private void trade() {
+    net.buy("beta", net.sell("alpha", 1, 10));
+    net.run();
+  }
+
   private void promise(String... ledgers) {
     for (String ledger : ledgers) {
       net.apply(ledger, new Command.Levelling.Promise());
@@ -139,10 +145,12 @@ class LevelsTest {
   @Test
   void aLedgerCanGoBackFromALevelThatNoNeighbourSpeaks() {
     net.upgrade(speaking(4), "alpha");
+    trade();
     promise("alpha", "cust1");
     assertThat(whyAlphaCannotGoBackTo(3)).isNull();
 
     net.upgrade(speaking(4), "cust1");
+    trade();
     promise("cust1");
     assertThat(levels("cust1").with(ALPHA)).as("alpha has only offered it").isEqualTo(3);
     assertThat(whyAlphaCannotGoBackTo(3)).isNull();
@@ -156,6 +164,7 @@ class LevelsTest {
   void itPromisesNoMoreThanItsNeighbourSpeaks() {
     net.upgrade(speaking(5), "alpha");
     net.upgrade(speaking(4), "cust1");
+    trade();
     promise("alpha", "cust1");
     assertThat(List.of(levels("cust1").with(ALPHA), levels("alpha").with(CUSTODIAN)))
         .containsOnly(4);
@@ -171,10 +180,8 @@ class LevelsTest {
   @Test
   void aRouteRisesOnlyOnceItsLevelIsPromised() {
     String[] route = {"M", "C", "cust1", "bank1", "alpha"};
-    net.fund("alpha", EURO, 1);
-    net.buy("beta", net.sell("alpha", 40, 1_000));
-    net.run();
     net.upgrade(speaking(4), route);
+    trade();
     assertThat(levels("alpha").route()).isEqualTo(3);
 
     promise(route);
@@ -191,10 +198,23 @@ class LevelsTest {
     assertThat(fresh.hops).noneMatch(hop -> hop.toString().matches(".*(beta|gamma|bank).*"));
   }
 
+  /** Otherwise the backup that a drained ledger took before the upgrade would be behind. */
+  @Test
+  void norDoesOneThatMovedOnlyBeforeTheUpgrade() {
+    trade();
+    int before = net.hops.size();
+    net.upgrade(speaking(3), "M", "C", "cust1", "bank1");
+    assertThat(net.hops).hasSize(before);
+
+    trade();
+    assertThat(levels("cust1").route(Tree.SECURITIES)).isEqualTo(3);
+  }
+
   @Test
   void aBankOfTheFirstLevelHoldsBackOnlyItsOwnTree() {
     String[] shares = {"M", "C", "cust1", "alpha", "fund1"};
     net.upgrade(speaking(3), shares);
+    trade();
 
     assertThat(Stream.of(Tree.values()).map(levels("alpha")::route)).containsExactly(3, 1);
     assertThat(levels("fund1").carriesSellersTags()).isTrue();
