@@ -128,6 +128,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [At most once](at-most-once.md) | What stops a late copy of a write, and how is a refused one tried again? |
 | [One allocator](one-allocator.md) | Who gets an account's funds, and how long is a counterparty waited for? |
 | [Pauses and turnover](pauses-and-turnover.md) | Why did a backlog, a dealer and tight cash settle late or not at all? |
+| [A cheaper path at institutions](institutions-path.md) | What can a usual side leave undone, and what did each saving gain? |
 | [What an institution costs](institution-cost.md) | Where does its time go, and in what order does a date open? |
 | [Liens and passes](liens-and-passes.md) | How long may a higher priority keep funds from others, and who may pass it? |
 | [Tagged sections](tagged-sections.md) | How does a feature store its state without touching the rest, and how do old books still open? |

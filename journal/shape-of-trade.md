@@ -1,6 +1,6 @@
 # The shape of `trade`
 
-The records, the packages and the word of blockers are built (`adc6c81d`, `3d3cf521`). They changed no behaviour and gained no speed. [What is left](#what-is-left) is a design. The figures under the next two headings are from `6aef3980`, or from a prototype on it.
+The records, the packages and the word of blockers are built (`adc6c81d`, `3d3cf521`). They changed no behaviour and gained no speed. [What is left](#what-is-left) is a design, and [a later page](institutions-path.md) says which of it was built and what it gained. The figures under the next two headings are from `6aef3980`, or from a prototype on it.
 
 ## The problem
 
