@@ -99,7 +99,9 @@ public final class Host implements AutoCloseable {
             advanced,
             new SteadyClock(ports.clock()),
             new Stalls(),
-            new Tempo(ports.clock()::fullPercent),
+            Tempo.of(
+                config.replicas().stream().filter(one -> !one.ledger().isFund()).count(),
+                ports.clock()),
             new WorkBudget(),
             new BaseQuota(),
             new EntryBody(),
@@ -183,6 +185,16 @@ public final class Host implements AutoCloseable {
   public void lost(HostId peer) {
     if (!stopped) {
       replicas.forEach(replica -> replica.lost(peer));
+    }
+  }
+
+  /**
+   * Hears that nothing listens at a lost host's address, so its process has ended. Its two peers
+   * then make a pact, and a wrong report can leave one waiting for the other. See journal/pact.md.
+   */
+  public void refused(HostId peer) {
+    if (!stopped) {
+      replicas.forEach(replica -> replica.refused(peer));
     }
   }
 
