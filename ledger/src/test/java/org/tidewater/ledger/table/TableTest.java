@@ -95,7 +95,7 @@ class TableTest {
     Rows<Void> rows = new Rows<>(SidedCell.LAYOUT.words(), SidedCell.LAYOUT.sideWords());
     int slot = rows.add();
     new SidedCell(rows, slot).set(SidedCell.FIELDS.getLast(), 7);
-assertThat(new SidedCell(rows, slot).get(SidedCell.FIELDS.getLast())).isEqualTo(7);
+    assertThat(new SidedCell(rows, slot).get(SidedCell.FIELDS.getLast())).isEqualTo(7);
 
     for (int word = 0; word <= SidedCell.LAYOUT.sideWords() + SidedCell.LAYOUT.words(); word++) {
       for (int bit = 0; bit < Long.SIZE; bit++) {
