@@ -218,8 +218,8 @@ class FilesTest {
     var confirmation = MxSese02500112.parse(xml).getSctiesSttlmTxConf();
     assertThat(confirmation.getQtyAndAcctDtls().getSfkpgAcct().getId()).isEqualTo(alias);
     assertThat(confirmation.getQtyAndAcctDtls().getSttldQty().getQty().getUnit()).isEqualTo("7");
-    assertThat(confirmation.getSttlmParams().getSctiesTxTp().getCd()).isNull();
-    assertThat(confirmation.getSttlmParams().getSctiesTxTp().getPrtry().getId()).isEqualTo("UNKN");
+    assertThat(confirmation.getSttlmParams().getSctiesTxTp().getCd().value()).isEqualTo("TRAD");
+    assertThat(confirmation.getSttlmParams().getSctiesTxTp().getPrtry()).isNull();
     assertThat(advice(live.client(BIRCH).files(), "iso-buy").getMtchgSts().getMtchd()).isNotNull();
     assertThat(confirmation.getSttldAmt().getAmt().getValue()).isEqualTo("70.50");
     assertThat(confirmation.getSttldAmt().getCdtDbtInd().value()).isEqualTo("DBIT");
@@ -271,6 +271,8 @@ class FilesTest {
     live.succeed("cancel --ledger alder no-shares");
     var forsaken = advice(buyer, "no-shares");
     assertThat(forsaken.getMtchgSts().getPrtry().getPrtrySts().getId()).isEqualTo("TCKT");
+    assertThat(forsaken.getTxDtls().getSttlmParams().getSctiesTxTp().getPrtry().getId())
+        .isEqualTo("UNKN");
     assertThat(advice(seller, "no-cash").getMtchgSts().getPrtry().getPrtrySts().getId())
         .isEqualTo("UNKN");
     live.succeed("cancel --ledger alder held");

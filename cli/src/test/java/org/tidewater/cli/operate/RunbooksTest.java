@@ -151,7 +151,8 @@ class RunbooksTest {
     keeper.stop();
     trading.awaitMoreSettled();
     List<NodeProcess> replicas = replicas(ALDER);
-    replicas.get(2).kill();
+    // Silent, as a machine with no power is. Beside one that refuses calls, a pact needs no vouch.
+    replicas.get(2).pause();
     assertThat(live.fail("restart --ledger alder --wait 1 --with", "exit 7"))
         .contains("replica 2 of alder does not answer");
     assertThat(live.fail("upgrade --ledger alder --cancel")).contains("may have it staged");
@@ -166,6 +167,7 @@ class RunbooksTest {
 
     follow("disaster", "Vouch");
     trading.awaitMoreSettled();
+    replicas.get(2).kill();
     replicas.get(2).start();
     keeper.start();
     live.network().awaitCovered();
