@@ -158,10 +158,10 @@ class Disasters:
         self._launcher.perform("reopen", ledger, resume, ["clear-alarms", *self._patiently(ledger)])
 
     def _ask(self, command: str, ledger: str) -> Json:
-        """The first line, which for `next-step` is the first step."""
+        """The first line of JSON, which for `next-step` is the first step. A warning may come before it."""
         ran = self._launcher.run(command, "--json", *self._launcher.operator(ledger), ledger=ledger)
         try:
-            return dict(json.loads(ran.stdout.partition("\n")[0]))
+            return dict(json.loads(next((line for line in ran.stdout.splitlines() if line.startswith("{")), "")))
         except ValueError:
             return {"failure": failure(ran)}
 

@@ -16,6 +16,7 @@ from ..checker.desk import sound_requests_are_served
 from ..checker.evidence import Evidence
 from ..checker.history import Instruction
 from ..checker.outages import Outages
+from ..checker.periods import final_means_over
 from ..checker.report import CHECKS, LOSS_CHECKS, verdict
 from ..checker.reporting import statements_stand
 from ..network import marker, units
@@ -74,6 +75,18 @@ class CheckTest(unittest.TestCase):
     def test_an_empty_record_passes_nothing(self) -> None:
         empty = Evidence(SAMPLE.network, [], [], [], [])
         self.assertNotIn("pass", {verdict(list(check(empty))) for check in ALL})
+
+
+class NeverFinalTest(unittest.TestCase):
+    def test_an_old_period_stays_provisional_only_if_it_begins_or_ends_in_its_ledgers_lost_span(self) -> None:
+        loss = {"from": to_rfc3339(100), "until": to_rfc3339(200), "earlier": []}
+        told = Call("closing", "a", 0, "", "whoami", {}, None, 900, 900, 200, {"loss": loss})
+        for ledger, start, end, wrong in (("a", 50, 150, 0), ("a", 150, 250, 0), ("a", 50, 250, 1), ("b", 50, 150, 1)):
+            with self.subTest(ledger=ledger, start=start, end=end):
+                heading = {"from": to_rfc3339(start), "to": to_rfc3339(end), "provisional": True}
+                asked = Call("statement", ledger, 0, "", "statement", {}, None, 800, 800, 200, {"heading": heading})
+                record = Evidence(SAMPLE.network, [asked, told], [], [], [])
+                self.assertEqual(wrong, faults(list(final_means_over(record))))
 
 
 class OutageTest(unittest.TestCase):
