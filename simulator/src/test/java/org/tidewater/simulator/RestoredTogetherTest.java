@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Command;
@@ -299,6 +301,30 @@ class RestoredTogetherTest {
     sim.leader(root.value()).call(root, Replica::rebuild);
     await(Stage.SERVING, root.value());
     assertThat(statusOf(delivery.deliverer())).isEqualTo(Status.SETTLED);
+  }
+
+  @Test
+  @ExpectedToFail(value = "old-root-serves-without-witness", withExceptions = AssertionFailedError.class)
+  void norWhileThatChildIsCutOff() {
+    sim = Simulation.start(Layout.of(TopologyBuilder.ofInstitutions("alice")).bookmarked(), 1);
+    LedgerName root = sim.ledger(TopologyBuilder.DEPOSITORY);
+    sim.fund(root.value(), SHARES, 10);
+    Deal delivery = sim.transfer(root.value(), "alice", SHARES, 10);
+    sim.runUntilSent("alice", Message.Claim.class);
+    Fault cut = sim.faults().cut(root, sim.ledger(TopologyBuilder.CENTRAL_BANK));
+    Map<SimulatedMachine, Drive.Moment> moments = new HashMap<>();
+    sim.cluster().group(root).forEach(one -> moments.put(one, one.drive().remember()));
+    sim.clients().stopFollowing();
+    sim.runUntil("alice books it", () -> statusOf(delivery.receiver()) == Status.SETTLED);
+
+    sim.oracle().transcript().stop();
+    sim.faults().cut(root, sim.ledger("alice-custodian"));
+    Fault blow = sim.faults().ofKeepers().rollBack(root, one -> requireNonNull(moments.get(one)));
+    sim.oracle().forgetWhatNeverLeft(root);
+    List.of(blow, cut).forEach(Fault::heal);
+    sim.runFor(2 * LONG_ENOUGH_MILLIS);
+
+    assertThat(statusOf(delivery.deliverer())).isEqualTo(Status.LOCKED);
   }
 
   private boolean isFoundOut(LedgerName root) {
