@@ -3,7 +3,10 @@ package org.tidewater.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Status;
@@ -31,6 +34,43 @@ class OldBooksRefusalsTest extends RebuildFixture {
     backups.put("cust1", net.ledgers.get("cust1").snapshot());
     rebuild("cust1");
     net.pass(1_000);
+
+    assertThat(sale.status()).isEqualTo(Status.SETTLED);
+    assertThat(net.health("alpha").alarms()).isEmpty();
+  }
+
+  @Test
+  void norIfTheParentIsLostToo() {
+    assertSettlesThoughTheParentIsRebuiltFirst(0);
+  }
+
+  @Test
+  @ExpectedToFail(value = "old-books-outlast-their-parent", withExceptions = AssertionFailedError.class)
+  void norIfTheChildIsAwayUntilThatParentIsRebuilt() {
+    assertSettlesThoughTheParentIsRebuiltFirst(20_000);
+  }
+
+  private void assertSettlesThoughTheParentIsRebuiltFirst(int childIsAwayMillis) {
+    net.hold(hop -> hop.from().equals("cust1") && hop.to().equals("alpha"));
+    Handle sale = net.sell("alpha", 40, 400);
+    net.run();
+    net.buy("beta", sale);
+    net.run();
+    net.goBack("cust1", backups.get("cust1"));
+    net.apply("cust1", new Command.Unheard(DEPOSITORY));
+    net.hold(hop -> hop.from().equals("M") || hop.to().equals("M") || (childIsAwayMillis > 0 && hop.from().equals("alpha")));
+    net.run();
+
+    rebuildAsFarAsPossible(List.of("M"));
+    net.pass(childIsAwayMillis);
+    net.hold(_ -> false);
+    net.pass(1_000);
+    if (net.ledgers.get("cust1").recovery().mayBeRebuilt()) {
+      backups.put("cust1", net.ledgers.get("cust1").snapshot());
+      begin("cust1");
+      askAgain(List.of("cust1", "M"));
+    }
+    net.pass(200_000);
 
     assertThat(sale.status()).isEqualTo(Status.SETTLED);
     assertThat(net.health("alpha").alarms()).isEmpty();

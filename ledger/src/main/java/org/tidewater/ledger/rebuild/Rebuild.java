@@ -383,6 +383,7 @@ public final class Rebuild {
     } else if (!recovery.isServing()
         || isAhead(request, link)
         || wasMendedByTheseBooks(request, link)
+        || workings.relays().stream().anyMatch(relay -> relay.doubtsALockFor(link.neighbour()))
         || recovery.protection().isReloaded()) {
       recovery.fallBehind();
     } else {
