@@ -45,7 +45,9 @@ class OldBooksRefusalsTest extends RebuildFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "old-books-outlast-their-parent", withExceptions = AssertionFailedError.class)
+  @ExpectedToFail(
+      value = "old-books-outlast-their-parent",
+      withExceptions = AssertionFailedError.class)
   void norIfTheChildIsAwayUntilThatParentIsRebuilt() {
     assertSettlesThoughTheParentIsRebuiltFirst(20_000);
   }
@@ -58,7 +60,10 @@ class OldBooksRefusalsTest extends RebuildFixture {
     net.run();
     net.goBack("cust1", backups.get("cust1"));
     net.apply("cust1", new Command.Unheard(DEPOSITORY));
-    net.hold(hop -> hop.from().equals("M") || hop.to().equals("M") || (childIsAwayMillis > 0 && hop.from().equals("alpha")));
+    net.hold(hop ->
+        hop.from().equals("M")
+            || hop.to().equals("M")
+            || (childIsAwayMillis > 0 && hop.from().equals("alpha")));
     net.run();
 
     rebuildAsFarAsPossible(List.of("M"));

@@ -304,7 +304,9 @@ class RestoredTogetherTest {
   }
 
   @Test
-  @ExpectedToFail(value = "old-root-serves-without-witness", withExceptions = AssertionFailedError.class)
+  @ExpectedToFail(
+      value = "old-root-serves-without-witness",
+      withExceptions = AssertionFailedError.class)
   void norWhileThatChildIsCutOff() {
     sim = Simulation.start(Layout.of(TopologyBuilder.ofInstitutions("alice")).bookmarked(), 1);
     LedgerName root = sim.ledger(TopologyBuilder.DEPOSITORY);
