@@ -361,7 +361,8 @@ class RestoredTogetherTest {
       operate(ledger, new Command.ClearAlarms(Revision.ANY));
       sim.runUntil(
           "its alarms are cleared", () -> !sim.health(ledger).alarms().containsKey(Alarm.RESTORED));
-      sim.runUntil("it is open", () -> !sim.cluster().books(sim.ledger(ledger)).closures().isDraining());
+      sim.runUntil(
+          "it is open", () -> !sim.cluster().books(sim.ledger(ledger)).closures().isDraining());
     }
   }
 
