@@ -47,6 +47,7 @@ All in `LoadModel`, by name with ids.
 | Each ledger steers its own highest rank by its line (`experiments/rank-limit`) | 355 against 393; 219 against 269; 118 against 165. The ledgers' limits drifted apart. Learning from what settles is what keeps them together |
 | A side that is taken though its notes need half of its time starts the wake | With most sellers away it ended a loss of 271 late retries, which `LastRetries` refuses on real replicas. But two desks settled 307 a second where the test demands 400 |
 | A side that needs notes has its last call at 48 commits, not 16 | No change. The trades that were lost had not waited in line |
+- The host's wait first counted every answer. A leader that had been cut off for 3 s took its failed calls for a queue, and refused a sale with 10 s left (seed 54). Only results and refusals for overload count now.
 
 ## What is left
 

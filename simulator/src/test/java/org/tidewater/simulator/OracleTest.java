@@ -22,6 +22,7 @@ import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
+import org.tidewater.replica.config.Tuning;
 import org.tidewater.replica.wire.LinkFrame;
 import org.tidewater.simulator.cheat.Interception;
 import org.tidewater.simulator.client.ClientHistory;
@@ -60,9 +61,11 @@ class OracleTest {
 
   @Test
   void catchesAnAnswerThatNoMajorityHasSynced() {
-    sim.followers("alice").forEach(machine -> machine.drive().wipe());
-    sell(sim);
-    assertBreaks(Promise.SAVED_ON_A_MAJORITY, () -> sim.runFor(100));
+    // One long segment, since a follower that began another would miss its manifest and halt.
+    Simulation roomy = funded(new Simulation(Scripts.aliceAndBob().with(Tuning.DEFAULT), 1));
+    roomy.followers("alice").forEach(machine -> machine.drive().wipe());
+    sell(roomy);
+    assertBreaks(Promise.SAVED_ON_A_MAJORITY, () -> roomy.runFor(100));
   }
 
   @Test

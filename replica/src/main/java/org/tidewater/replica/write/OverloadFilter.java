@@ -82,12 +82,18 @@ public final class OverloadFilter {
               awaited,
               answer -> {
                 tradesAhead -= trades;
-                if (trades > 0) {
+                if (trades > 0 && timesTheHost(answer)) {
                   hostWait.note(place, group.nowMillis() - sentMillis);
                 }
                 answered.accept(answer);
               });
         });
+  }
+
+  /** Any other failure tells how long this replica was cut off, and nothing of a queue. */
+  private static boolean timesTheHost(Answer<List<Result>> answer) {
+    return !(answer instanceof Answer.Failed<List<Result>>(Failure why))
+        || why == Failure.OVERLOADED;
   }
 
   private BitSet screen(
