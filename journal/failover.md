@@ -99,3 +99,11 @@ With a fault every five seconds, each failover met the patience that the last ha
 | A flood lengthens the wait at once, but is remembered only if it lasts 2 s | An auction's first long pause must not cause elections, so the wait cannot begin late. It can end early | A fixed wait of 150 ms |
 | Stalls are learnt only once they have gone on for 2 s | A cold start's are over by then | |
 | A follower that has just restarted stays spare for 15 s, unless the other is 100 ms late | The follower that is counted on has the longer log, and so leads next. A cold one leads slowly | Having the cold one wait 40 ms before its first trial. Where all had just started, that broke `FailoverTest`'s limits |
+
+## Votes that wait for a sync
+
+With syncs of 100 ms, seven failovers in turn once ended a trade 111 ms late (`FailoversInTurnTest.soIsItWithSyncsOfATenthOfASecond`). Five took about 700 ms each, but two went through three and five terms, and took 1.1 and 1.4 s.
+A voter gave the winner two round trips, as timed by the trial, which waits for no sync. So its next trial, due after 75 to 225 ms, often began before the votes were on disk, and deposed the winner. The race was old, and a change of timing only exposed it.
+
+Whoever has voted now also waits for two of its own usual syncs, of at most 250 ms each. The same run refunds the deepest fund 4.84 s after the cut-off, against a descent of 5.75. A vote that really is split costs that much more.
+We did not widen the descent for such disks: that would refuse their ten-second deadlines, and leave the wasted terms.

@@ -25,6 +25,9 @@ final class Election {
   /** A reply that took longer met an outage, which says nothing of the next. */
   private static final int LONGEST_TRIP_MILLIS = 3_000;
 
+  /** A slower sync holds up the loop, so no trial can begin meanwhile. */
+  private static final int LONGEST_SYNC_MILLIS = 250;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final RaftContext context;
@@ -170,9 +173,11 @@ final class Election {
     return true;
   }
 
+  /** A trial's trip has no sync in it, but a vote waits for the one under way and for its own. */
   private void awaitWinner(long nowMillis) {
     backers.clear();
-    undecidedUntilMillis = nowMillis + allowanceMillis();
+    long syncMillis = Math.min(context.store().health().usualSyncMillis(), LONGEST_SYNC_MILLIS);
+    undecidedUntilMillis = nowMillis + allowanceMillis() + 2 * syncMillis;
     nextTrialMillis = Math.max(nextTrialMillis, undecidedUntilMillis);
   }
 
