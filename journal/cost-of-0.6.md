@@ -17,3 +17,35 @@ Did the epoch, the new rules for cards and the small fixes slow the brief's burs
 Every check held in all six runs, and nobody was told late. The first run of `6aef3980` waited long for its host's processors.
 
 The processor time is the same. The median p99 is 18% higher, and the ranges overlap, so three runs cannot tell whether that is a cost. Each build missed the limit of 1 s in two runs of three. The fixes were not timed one by one.
+
+## After the first work on speed
+
+`6aef3980` and `47073dbf` took turns on one 32-core machine, three times each, on trades that neither was tuned on. Each ran its own `bench`, so the later build also has its new packing and driver.
+
+```sh
+./tidewater workload full w --seed 4021 --rate 30000 --seconds 30
+./tidewater bench --workload w --out r --by-name
+```
+
+The machine was virtual, and in the first three runs its host was busy. Only the last three compare the builds.
+
+| Run | Build | Wait for the host, core-seconds | Settled, % of the ideal count | Accepted and expired | p50; p99, ms | The servers' CPU a trade, µs |
+|---|---|---|---|---|---|---|
+| 1 | `6aef3980` | 1,021 | 39 | 4 | | 2,714 |
+| 2 | `47073dbf` | 653 | 83 | 221 | 4,175; never | 1,065 |
+| 3 | `6aef3980` | 308 | 74 | 8 | 4,574; never | 1,426 |
+| 4 | `47073dbf` | 2 | 100 | 0 | 392; 1,787 | 743 |
+| 5 | `6aef3980` | 2 | 100 | 0 | 728; 1,848 | 877 |
+| 6 | `47073dbf` | 4 | 100 | 0 | 474; 3,209 | 795 |
+
+Every check held. **A trade is 9 to 15% cheaper, and neither build holds 30,000 a second within 1 s.** The aim is 65,000 at 330 µs. On a starved machine the later build settled more, but let many more accepted trades expire.
+
+`root-load` ran after each, with `209e52e2` in place of 0.5.0, which lacks it. In the last three runs the cash root's leader took 4.84 and 4.96 µs of its loop for each trade, against 5.64. That is about 1.15 times the capacity, where the gate is 1.65. We did not keep the rates.
+`89811d6c` came later, and gives shorter beats back to loops with few ledgers. Its cost is not in these figures.
+
+### What to try next
+
+- **The wait leaps after 20 s.** In runs 4 and 6 the p99 of each five seconds was 520 to 780 ms until then, and 1.3 to 3.8 s afterwards. Snapshots, bases and the end of the first trades that never settle all fall about then. We have not told which it is.
+- **Nine cores were idle** in both runs, while the loops ran for 16.4. A loop that leads runs up to twice as long as one that follows, and all the leaders are in one replica's processes.
+- **Applying is not most of the cost.** `race` gives 0.71 to 0.77 of the old time in each tier, and the whole gained half of that.
+- **We have no profile of the whole network in steady work.** One try, at 26,000 a second beside ten cores of other work, collapsed. It settled 600 a second, let 3,936 accepted trades expire, and told parties up to 36 s late. That was `da8066bf`, before the host's queue refused by rank.
