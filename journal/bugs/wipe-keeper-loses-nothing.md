@@ -19,3 +19,7 @@ The rig pauses the keeper, copies its whole disk, and later puts that back. A ru
 ## Test
 
 `BenchCommandTest.rebuildsALedgerWhoseKeeperWentBackToo`. No test had run that option.
+
+## A race in the copy
+
+That test later failed on a busy machine, with five of six trades settled. In a short run the keeper is to lose everything since time zero, and the rig copied its disk at time zero, while the first sellers were instructing. If they won, the old books held the sixth seller as open. It then ended as `lost`, as promised, and the rig's desk instructs anew only what a ledger has forgotten. Delaying the copy by 400 ms gave the same failure. Such a copy is now made before the replay starts. The test is unchanged.

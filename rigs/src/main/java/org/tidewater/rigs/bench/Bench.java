@@ -322,7 +322,6 @@ public final class Bench {
       Scenario scenario,
       @Nullable NodeFigures nodeFigures)
       throws IOException, InterruptedException {
-    scenario.prepare(replay);
     BalanceReads reads = new BalanceReads(workload.trades(), probes.readsPerSecond(), clients);
     if (nodeFigures != null) {
       replay.reportingEvery(requireNonNull(probes.every()));
@@ -331,6 +330,9 @@ public final class Bench {
     }
     // What reading and funding left behind would otherwise be collected during the replay.
     System.gc();
+    if (local != null) {
+      scenario.prepare(replay, local);
+    }
     CountDownLatch ended = new CountDownLatch(1);
     FutureTask<String> faults =
         new FutureTask<>(() -> local == null ? "none injected" : scenario.run(local, ended, out));

@@ -30,7 +30,7 @@ public interface Scenario {
   }
 
   /** Hears of the replay that it will run beside, before time zero. */
-  default void prepare(PreparedReplay replay) {}
+  default void prepare(PreparedReplay replay, LocalNetwork network) throws IOException {}
 
   /** Once it has run: the stretches whose waits are reported apart. */
   default List<Window> windows() {

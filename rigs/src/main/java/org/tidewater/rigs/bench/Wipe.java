@@ -57,6 +57,7 @@ final class Wipe implements Scenario {
   private final Topology topology;
   private final long dueMillis;
   private @Nullable DeskAfterLoss desk;
+  private @Nullable KeepersPast past;
   private volatile long mendedMillis;
 
   Wipe(Workload workload, LedgerName ledger, boolean withKeeper) {
@@ -68,9 +69,13 @@ final class Wipe implements Scenario {
   }
 
   @Override
-  public void prepare(PreparedReplay replay) {
+  public void prepare(PreparedReplay replay, LocalNetwork network) throws IOException {
     if (withKeeper) {
       desk = ((Replay) replay).expectLossAt(ledger);
+      // All is to be lost, and a copy made at time zero would race with the first instructions.
+      if (dueMillis <= KEEPERS_LOSS_MILLIS) {
+        past = new KeepersPast(network, ledger);
+      }
     }
   }
 
@@ -80,7 +85,9 @@ final class Wipe implements Scenario {
     Instant began = Instant.now();
     long lostMillis = withKeeper ? Math.min(KEEPERS_LOSS_MILLIS, dueMillis) : 0;
     var _ = replayEnded.await(dueMillis - lostMillis, TimeUnit.MILLISECONDS);
-    KeepersPast past = withKeeper ? new KeepersPast(network, ledger) : null;
+    if (withKeeper && past == null) {
+      past = new KeepersPast(network, ledger);
+    }
     if (replayEnded.await(lostMillis, TimeUnit.MILLISECONDS)) {
       throw new IOException("the run ended before " + ledger + " could be wiped");
     }
