@@ -57,6 +57,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [One pool of boxes for an institution](one-pool-of-boxes.md) | How do funds match by notes without showing how many they are? |
 | [A reference has one state under four eyes](one-state-a-reference.md) | What becomes of a reference that waits for approval? |
 | [One budget of work](one-budget-of-work.md) | Why did an auction cause elections, and what bounds a host's turn? |
+| [Long pauses and fair lines](long-pauses-and-fair-lines.md) | Why did a host's budget not save the auction? |
 | [One rule for a 429](one-rule-for-a-429.md) | When is a side refused, and why did an overload feed itself? |
 | [Last retries](last-retries.md) | Which accepted trades expire in an overload? |
 | [Pacing trades that need notes](pacing-notes.md) | How are trades with no common id admitted under load? |
@@ -98,6 +99,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [A leg to come](a-leg-to-come.md) | What is a trade called that has settled, when only one leg has reached its ledger? |
 | [Agreed terms](agreed-terms.md) | How do two sides compare names and dates through a ticket, and where is a field described? |
 | [Matching by name](matching-by-name.md) | Which ledger decides a match, and how does a due trade need no note? |
+| [The seller's tag](the-sellers-tag.md) | What keeps a bank from putting a stranger on one side of a trade by name? |
 | [Four eyes](four-eyes.md) | Where does something wait for a second person, and where is who did what kept? |
 | [What a user says to trade by name](choosing-by-name.md) | What selects matching, without breaking programs that wait for a ticket? |
 | [Business days, fails and instruments](business-days.md) | How does every ledger learn a calendar, and how is a failed trade tried again? |
@@ -149,6 +151,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Wide notes](wide-notes.md) | How do bodies share a note, and which cipher seals it? |
 | [A meter for the plain trade](meter.md) | How is a fix kept from making every trade dearer unseen? |
 | [The simulator](simulator.md) | Do its faults reach the dangerous states, and would its oracle notice? |
+| [Fresh seeds before 0.4.0](seeds-of-0.4.md) | Why did six of 700 fresh seeds fail? |
 | [Chaos runs](chaos.md) | How are real processes judged from what clients saw? |
 | [The outside check](outside-check.md) | What did faults on separate machines find, and what could the check not see? |
 | [Checks of work and heap](work-and-heap-checks.md) | How do we know that an input's work, and a full ledger's heap, are bounded? |

@@ -2,7 +2,7 @@
 
 [Epochs](epochs.md), the new rules for cards and for reopening, and link level 3 changed many older checks. A check may be replaced only by one as strict, or deleted only if its rule is gone.
 
-These verdicts are a model's reading of the diffs from `6aef3980` to `efbfb646`, and from `209e52e2` to `fa25cf80`. That model wrote none of the changes. It ran only what is [listed below](#what-was-run). "Scripts" are tests on real processes that are kept outside this repository.
+These verdicts are a model's reading of the diffs from `6aef3980` to `efbfb646`, and from `209e52e2` to `fa25cf80`. A second model read from there to `71504c66`. Neither wrote any of those changes. They ran only what is [listed below](#what-was-run). "Scripts" are tests on real processes that are kept outside this repository.
 
 ## Weaker
 
@@ -11,7 +11,7 @@ These verdicts are a model's reading of the diffs from `6aef3980` to `efbfb646`,
 | Check | What it now lets through | Remedy |
 |---|---|---|
 | Script `cancelled-purchase-takes-legs`, `QuarantineTest`'s rivals, and the simulator's replaced instructions | The cancelled purchase used to come first, and did not settle. Now it is claimed last, or never. `ClaimTest` claims it first again. It still takes the legs if the parent lost the same span, or 0.5.0 made the lock | That part is [an open bug](bugs/first-claim-takes-legs.md), with an expected failure. Have the script and the simulator claim in both orders |
-| `PactTest.oneThatHasPledgedWaitsForItsPartnerOrAnOperator` | It is new, and demands a stall that 0.5.0 did not have. A live replica that hears no receipts closes its connections, so its peers make [a pact](pact.md#the-price). If one of them dies before the third is heard again, two live replicas of three wait for a vouch | Pledge only once a dial is refused, or list it as a known issue |
+| `PactTest.oneThatHasPledgedWaitsForItsPartnerOrAnOperator` | It is new, and demands a stall that 0.5.0 did not have. If two replicas make [a pact](pact.md#the-price) over one that lives, and one of them dies before the third is heard again, two live replicas of three wait for a vouch | Half done. A pact now needs a refused call, and not only a closed connection. What is left is [an open bug](bugs/pact-outlives-partner.md), with an expected failure |
 
 ### The check sees less
 
@@ -27,10 +27,14 @@ These verdicts are a model's reading of the diffs from `6aef3980` to `efbfb646`,
 | `ChannelTest`'s property, and two of its cases | It no longer rotates cards, and a rebuild may restart a pair any number of times. `TrunkTest` rotates, but demands only that all arrives in the end | Rotate again, demand order and no repeat between restarts, and bound the restarts |
 | `FundsMailTest`'s property | It waits 300 ms after the cards are exchanged, so no parcel overtakes a JOIN | Drop the wait, and allow that one restart |
 | `QuarantineTest.theAlarmOfARestoreUnderTheLastReleaseIsNoQuarantine` | Deleted, though `OldQuarantine` still has its rule. A mistake there would end the open work of books from 0.4.0 that bear an old alarm | A case in `OldQuarantineTest` |
-| Privacy's twin runs | Shared beats, and a loop's naps, now follow the machine's load. The simulator draws that load at random, so that it never depends on the work. The twins therefore cannot show whether two splits cost enough to move a beat | Measure it on real processes, with two splits on a machine that is over 55% busy |
+| Privacy's twin runs | A packed loop's beats and naps follow the machine's load. The simulator draws that load at random, so that it never depends on the work. The twins therefore cannot show whether two splits cost enough to move a beat | Measure it on real processes, with two splits on a packed loop whose machine is over 55% busy |
 | `ChannelTest.aFullQueueSaysSoAndALongRunCostsFewExtraNotes` | It failed with wide notes, and got more time. A sender had to hear of all its room within 300 ms, and now has 1.8 s. The bodies must still arrive within 300 ms | Demand at 300 ms that all but the last 64 are acknowledged |
 | `MatchedControlsTest.aSaleThatBothCancelledAcrossANewCardIsNotGivenToTheNextPurchase` | One custodian is held at level 2, so that the test can come between two bodies. Nothing runs the case on a route of level 3 | Run it at both levels |
 | `SlowParts` and `SlowPartsTest` | Both are new, and were loosened after they failed. The stage allows a wait of 10 s for 5, since thin links at every leader gave 6.7 s. The test bounds the median of 20 waits, and not each. Deadlines and settlement are demanded as before | Allow 10 s only for that fault, and bound every wait that avoids the slow follower |
+| The simulator's load | It draws only `fullPercent`. A host with fewer than eight ledgers that are not funds now reads `busyPercent`, which is always 0 there. So no seed stretches a distant leader's beat on such a host, and only packed hosts still nap or change their shared beat | Draw `busyPercent` too, and count the seeds that have a packed host |
+| The simulator's pledges: `Wires` | Only a host that is down refuses a call. So seeds no longer make a pact over a replica that stayed up, which is the case that most tests its safety. `pact.pml` and `PactTest` still do | Draw false refusals, and excuse only the known stall |
+| `RunbooksTest.vouch` | The missing replica is paused, where it was killed, since a pact left nothing to vouch for. The vouch is judged as before. But the refusals of `restart` and `upgrade --cancel` are now seen only beside a silent replica | Ask both again after the kill at the test's end |
+| The outside check's `final_means_over` | It was changed after seed 814628734 failed, and the check was wrong: the manual says that a period which begins or ends in a lost span stays provisional. The excuse is no wider, and `NeverFinalTest` bounds it. But it takes the span from the ledger, and does not demand that such a period is provisional | Demand that, and compare the span with the time of the wipe |
 
 ## As strict, or stricter
 
@@ -77,6 +81,16 @@ These verdicts are a model's reading of the diffs from `6aef3980` to `efbfb646`,
 | `bench` | As strict | No check changed, and it keeps the logs of more runs. Its driver has 16 batches in flight for 2, and its warm-up has changed. So compare builds only under one driver |
 | `race` | As strict | It compares the same outcomes. Its times now leave out the collector |
 | `RunbooksTest`'s warning, `SweepTest`, `BookTest`, `RanksTest`, `ScriptedReplica` and other fixtures | As strict | Only words, signatures and packages |
+| Four cases of `LevelsTest` | As strict | Each trades after the upgrade, since an idle link no longer carries an offer. No assertion changed, and a new case demands that silence |
+| `FilesTest` | As strict | It demanded `UNKN` for an instruction that said `TRAD`, against the manual. It now demands `TRAD`. `UNKN` is demanded of an instruction with no type, though in a sese.024 and not a sese.025 |
+| `OracleTest.catchesAnAnswerThatNoMajorityHasSynced` | As strict | It tests the oracle. Longer segments keep the wiped followers from halting first. The seed, the 100 ms and the promise are the same |
+| `RestoredTogetherTest.reopen` | As strict | It sent two requests and awaited one, so a payment could meet a ledger that still drained. It now awaits both. No seed or assertion changed |
+| `PactTest`'s kills, and two of its cases | As strict | They also report the refusal that a pact now needs. No assertion changed, and a new case demands that a hang-up alone binds nobody |
+| `bench --wipe-keeper` in a short run | As strict | The moment of the keeper's copy was moved after `BenchCommandTest` failed, and [the rig was wrong](bugs/wipe-keeper-loses-nothing.md#a-race-in-the-copy). The ledger loses at least as much, and all must still settle. Only a longer run can now leave an open instruction in the old books |
+| The outside rig's `_ask` | As strict | It passes over a warning before the JSON. An answer with no JSON is still a failure |
+| `trade-budget.txt` | As strict | Its rises have [their own verdict](meter.md#verdicts-on-raised-budgets). There is still no slack, and every budget for allocation fell |
+| The shares of `.ci/parts.py` | As strict | One more share of `cli`, another order, and more cores for `ledger`. No part went |
+| `TableTest`, `PaceTest`, `PeerNetworkTest` | Stricter | Only new demands |
 
 ## The rule is gone
 
@@ -96,12 +110,12 @@ These verdicts are a model's reading of the diffs from `6aef3980` to `efbfb646`,
 Up to `efbfb646`, none in `docs/start/promises.md` became weaker. Two are stronger, and one limit went with the quarantine.
 The page lacks two new limits: what was open in the backup ends as `lost`, and an instruction that waits for its claim has no deadline.
 
-Since then promise 3 allows more restarts, and two others have lost something:
+Since then promise 3 allows more restarts. Two others lost something, and have most of it back:
 
-- **Privacy has a new limit, which was accepted for speed.** Response time hints at how busy a ledger's machine is. Nobody has measured how much that shows.
-- **Promise 2 has an exception that the page does not state.** It is the pact's stall, above.
+- **Privacy.** Response time hinted at how busy a ledger's machine is. Now only [a packed loop](tempo.md) shows more than in 0.5.0. The page on replication says so, but the promises do not. Nobody has measured how much it shows.
+- **Promise 2.** The pact's stall, above, is narrower and is a known issue. Promise 3 now counts the third replica as failed until the pact has ended.
 
-The known issues gained no row in place of a fix. Each reworded row is narrower than those that it replaces.
+Up to `fa25cf80`, the known issues gained no row in place of a fix. Each reworded row is narrower than those that it replaces. By `71504c66` they had four more rows, for faults that are still open. One of those [gives a party both legs](bugs/old-books-outlast-their-parent.md).
 
 ## What was run
 
@@ -111,4 +125,4 @@ The known issues gained no row in place of a fix. Each reworded row is narrower 
 | The new `released-payment-locks-for-revoked-firm`, once, on 0.5.0 | It fails there, with 14 attempts, so it still shows the old bug |
 | The test classes of `3f4b1993` against the logs of one whole `.ci/run` | All 422 ran. The three `WriteSamples` are tools, and did not |
 
-Every other verdict is from reading alone. No other replaced script was seen to fail on its old bug. The changes to the outside check's main stage were only read, and their author had not run them. Nothing was run for the diff from `209e52e2`.
+Every other verdict is from reading alone. No other replaced script was seen to fail on its old bug. The changes to the outside check's main stage were only read, and their author had not run them. Nothing was run for the diffs from `209e52e2` on.
