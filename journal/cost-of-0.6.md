@@ -49,3 +49,15 @@ Every check held. **A trade is 9 to 15% cheaper, and neither build holds 30,000 
 - **Nine cores were idle** in both runs, while the loops ran for 16.4. A loop that leads runs up to twice as long as one that follows, and all the leaders are in one replica's processes.
 - **Applying is not most of the cost.** `race` gives 0.71 to 0.77 of the old time in each tier, and the whole gained half of that.
 - **We have no profile of the whole network in steady work.** One try, at 26,000 a second beside ten cores of other work, collapsed. It settled 600 a second, let 3,936 accepted trades expire, and told parties up to 36 s late. That was `da8066bf`, before the host's queue refused by rank.
+
+## The brief's burst under faults, after that work
+
+The same machine and method, with `workload full w --seed 5530 --seconds 30` and `bench --by-name --faults 23`. The later build's driver keeps more batches in flight, so part of its gain is the rig's.
+
+| Build | p50 wait, ms | p99 wait, ms | The servers' CPU a trade, ms | The driver's |
+|---|---|---|---|---|
+| `6aef3980` | 1,501; 312; 306 | 4,013; 913; 943 | 4.51; 4.43; 4.26 | 0.22; 0.24; 0.24 |
+| `71504c66` | 223; 195; 181 | 851; 885; 721 | 4.43; 4.36; 4.38 | 0.35; 0.35; 0.32 |
+
+Every run settled the ideal count, every check held, and nobody was told late. The first run of `6aef3980` waited 314 core-seconds for its host, and does not compare.
+The p99 is within 1 s, and misses the aim of 500 ms. The compilers took over five cores in each run of the later build, most likely for the processes that had restarted.
