@@ -29,6 +29,8 @@ final class Market {
     HOT_SPOTS,
     /** The busiest institution is in a third of all trades, through all of its accounts. */
     DOMINANT,
+    /** The same, in every trade. */
+    EVERY_TRADE,
     /** Only institutions that are six deep in both trees trade, and never internally. */
     DEEPEST,
     /** The same pairs of accounts trade the same instruments again, so the books stop growing. */
@@ -96,7 +98,7 @@ final class Market {
     List<Firm> traders =
         switch (focus) {
           case DEEPEST -> firms.stream().filter(this::isDeepest).toList();
-          case DOMINANT -> firms.stream().skip(1).toList();
+          case DOMINANT, EVERY_TRADE -> firms.stream().skip(1).toList();
           case NONE, HOT_SPOTS, REGULARS -> firms;
         };
     requireTwo(traders);
@@ -114,7 +116,7 @@ final class Market {
           buyer = traders.get(choice.draw(random));
         }
       }
-      if (focus == Focus.DOMINANT && random.nextInt(3) == 0) {
+      if (focus == Focus.EVERY_TRADE || (focus == Focus.DOMINANT && random.nextInt(3) == 0)) {
         if (random.nextBoolean()) {
           seller = firms.getFirst();
         } else {

@@ -65,6 +65,11 @@ public final class Networks {
     return tiered(random, List.of(2, 2, 1), List.of(2, 1, 1), 75);
   }
 
+  /** Twelve ledgers: eight institutions, which share one custodian and one bank. */
+  static Topology star(RandomGenerator random) {
+    return tiered(random, List.of(1), List.of(1), 8);
+  }
+
   /** The reference network of 667 ledgers: 40 custodians, 25 banks and 600 institutions. */
   public static Topology full(RandomGenerator random) {
     return tiered(random, List.of(14, 14, 8, 4), List.of(10, 8, 4, 3), 600);

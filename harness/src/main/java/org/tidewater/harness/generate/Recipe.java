@@ -21,6 +21,7 @@ public enum Recipe {
   MEDIUM_DATED(10_000, 20, "full-dated on 30 ledgers"),
   MEDIUM_TIGHT(5_000, 60, "full-tight on 30 ledgers"),
   EIGHTH(8_000, 60, "86 ledgers, each as busy as one of full at eight times the rate"),
+  LARGEST(10_000, 30, "12 ledgers, where one institution has a side of every trade"),
   FULL(5_000, 60, "667 ledgers, 2 million sub-accounts, 5,000 instruments"),
   FULL_SPIKES(5_000, 60, "full, with one second in ten at twice the rate"),
   FULL_RAMP(5_000, 60, "full-spikes, climbing to a closing burst"),
@@ -102,6 +103,9 @@ public enum Recipe {
       case MEDIUM_TIGHT -> new Rush(medium(on, random), random).tightCash(load);
       case EIGHTH ->
           steady(new Market(on.apply(Networks.eighth(random)), 250_000, 5_000, random), load);
+      case LARGEST ->
+          new Market(on.apply(Networks.star(random)), 400_000, 5_000, random)
+              .trade(load, Arrivals.STEADY, Focus.EVERY_TRADE);
       case FULL -> steady(full(on, random), load);
       case FULL_SPIKES -> full(on, random).trade(load, Arrivals.SPIKES, Focus.NONE);
       case FULL_RAMP -> full(on, random).trade(load, Arrivals.RAMP, Focus.NONE);

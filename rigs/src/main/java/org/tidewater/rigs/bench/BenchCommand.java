@@ -39,6 +39,7 @@ public final class BenchCommand extends Subcommand {
   private static final List<String> LOCAL_OPTIONS =
       List.of(
           "--unpacked",
+          "--alone",
           "--faults",
           "--kill-leader",
           "--lose-site",
@@ -76,6 +77,14 @@ public final class BenchCommand extends Subcommand {
 
   @Option(names = "--unpacked", description = "Gives each replica its own process.")
   boolean unpacked;
+
+  @Option(
+      names = "--alone",
+      paramLabel = "LEDGER",
+      description =
+          "Gives its replicas processes of their own, so that its loops' shares are its cost."
+              + " Named as for --kill-leader.")
+  @Nullable String alone;
 
   @Option(
       names = "--faults",
@@ -232,6 +241,9 @@ public final class BenchCommand extends Subcommand {
   }
 
   private void checkOptions() {
+    require(
+        alone == null || (!unpacked && wiped == null),
+        "--alone does not go with --unpacked or --wipe");
     require(byName || !noIds, "--no-ids needs --by-name");
     require(drivers.isEmpty() || running != null, "--drivers needs --running");
     require(Set.copyOf(drivers).size() == drivers.size(), "--drivers names one twice");
@@ -274,6 +286,9 @@ public final class BenchCommand extends Subcommand {
     int cores = Runtime.getRuntime().availableProcessors();
     Traffic traffic = Traffic.of(workload.topology(), workload.traffic());
     Packing packing = Packing.toFit(workload.topology(), replicas, cores, traffic);
+    if (alone != null) {
+      packing = packing.withOwnProcesses(LeaderKills.find(workload, alone));
+    }
     if (rolledTo != null && packing.operators().size() == 1) {
       // Or no two neighbours would ever be of different releases.
       return packing.withOwnProcesses(workload.topology().root(Tree.CASH));
