@@ -71,6 +71,7 @@ final class Applier {
       parts.context.runErrands();
       parts.parties.runTimers();
       parts.counterparties.runTimers();
+      parts.actions.runTimers();
       parts.reception.pools().runTimers();
       parts.context.runErrands();
     }
@@ -116,6 +117,7 @@ final class Applier {
       long untilMillis = Math.max(timeMillis, restoredMillis);
       parts.precautions.take(
           parts.context.loss().next(wentBackToMillis, untilMillis, restoredMillis, false));
+      parts.actions.noteLoss();
     }
     if (awaited && !parts.recovery.awaitsParent()) {
       parts.lostWork.endWhatWaited();
@@ -150,8 +152,13 @@ final class Applier {
   private void receive(Link link, @Nullable Message message) {
     if (message instanceof Message.Published piece) {
       parts.gazette.receive(link, piece, parts.rebuild.lostUntilMillis());
+    } else if (message instanceof Message.OfActions word) {
+      parts.actions.receive(link, word);
     } else if (!parts.rebuild.receive(link, message)) {
       parts.trees.receive(link, message);
+      if (message instanceof Message.Speaks) {
+        parts.actions.heardLevelOf(link);
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.corporate.ActionReader;
+
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -273,6 +275,7 @@ public final class Ledger implements StateMachine {
   @Override
   public @Nullable LedgerName syncTarget(Tree tree, @Nullable LedgerName asker) {
     LedgerName target = parts.trees.syncTarget(tree, asker);
+    target = target != null ? target : parts.actions.syncTarget(tree);
     return target != null ? target : parts.rebuild.doubtedParent(tree, asker);
   }
 
@@ -304,7 +307,7 @@ public final class Ledger implements StateMachine {
 
   private Function<Balances, Balances> marking(BalanceQuery query) {
     boolean isInDoubt =
-        query.evenInDoubt() && parts.rebuild.whyUnreadable(query.account(), query::covers) != null;
+        query.evenInDoubt() && whyInDoubt(query) != null;
     return found ->
         isInDoubt && found instanceof Balances.Page page ? new Balances.InDoubt(page) : found;
   }
@@ -314,7 +317,19 @@ public final class Ledger implements StateMachine {
     if (parts.context.isFrozen()) {
       return Refusal.FROZEN;
     }
-    return query.evenInDoubt() ? null : parts.rebuild.whyUnreadable(query.account(), query::covers);
+    return query.evenInDoubt() ? null : whyInDoubt(query);
+  }
+
+  private @Nullable Refusal whyInDoubt(BalanceQuery query) {
+    Refusal refusal = parts.rebuild.whyUnreadable(query.account(), query::covers);
+    return refusal == null && parts.actions.mayLackVouchers(query.account(), query::covers)
+        ? Refusal.PROCEEDS_TO_COME
+        : refusal;
+  }
+
+  @Override
+  public ActionReader corporateActions() {
+    return parts.actions.reader();
   }
 
   private BalanceSheet.Positions positions(ToLongFunction<LedgerName> sentToChild) {
@@ -535,6 +550,7 @@ public final class Ledger implements StateMachine {
     Map<Alarm, Long> alarms = parts.context.alarms();
     alarms.putAll(parts.recovery.standingAlarms());
     alarms.putAll(parts.rebuild.standingAlarms());
+    alarms.putAll(parts.actions.standingAlarms());
     return new Health(
         parts.book.size(),
         parts.parties.size(),

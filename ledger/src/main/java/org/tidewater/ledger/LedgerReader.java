@@ -1,5 +1,7 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.corporate.ActionReader;
+
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -196,6 +198,8 @@ public interface LedgerReader {
   Supplier<Map<ClientId, List<Instruction>>> waitingParts();
 
   PausePolicies pausePolicies();
+
+  ActionReader corporateActions();
 
   /** Any thread may ask. */
   Rulebook rulebook();

@@ -1,5 +1,7 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.corporate.CorporateActions;
+
 import java.util.List;
 import java.util.stream.Stream;
 import org.tidewater.ledger.archive.Archive;
@@ -56,6 +58,7 @@ final class Parts {
   final Precautions precautions;
   final Suspense suspense;
   final Rebuild rebuild;
+  final CorporateActions actions;
 
   Parts(LedgerConfig config, Shelf shelf, Salt salt) {
     this.shelf = shelf;
@@ -86,7 +89,10 @@ final class Parts {
             restrictions,
             roster,
             new Publisher(context, book, gazette),
-            rebuild);
+            rebuild,
+            own -> new CorporateActions(context, book, links, trees::holdersOfSecurities, rebuild, own));
+    actions = parties.actions();
+    context.heed(actions);
     reception = parties.reception();
     lostWork = parties.lostWork();
     precautions = parties.precautions();
@@ -106,6 +112,7 @@ final class Parts {
         + trees.heapBytes()
         + links.heapBytes()
         + gazette.heapBytes()
+        + actions.heapBytes()
         + counterparties.heapBytes()
         + reception.proposals().heapBytes()
         + reception.credentials().heapBytes()
@@ -126,7 +133,7 @@ final class Parts {
       return context.nowMillis();
     }
     return Math.min(
-        Math.min(counterparties.nextTimerMillis(), gazette.nextTimerMillis()),
+        Math.min(Math.min(counterparties.nextTimerMillis(), actions.nextTimerMillis()), gazette.nextTimerMillis()),
         Math.min(trees.nextTimerMillis(), parties.nextTimerMillis()));
   }
 
@@ -154,7 +161,7 @@ final class Parts {
             journal.sections(),
             List.of(context.seals().ticketMarks(), suspense.section(), lostWork.section()),
             rebuild.sections(),
-            List.of(reception.pools().section(), parties.feeds().section()))
+            List.of(reception.pools().section(), parties.feeds().section(), actions.section()))
         .flatMap(List::stream)
         .toList();
   }
@@ -170,6 +177,7 @@ final class Parts {
 
   private void posted(Account account, Asset asset, long amount, long balance, Cause cause) {
     journal.post(account, asset, amount, balance, cause);
+    actions.posted(account, asset, amount, balance, cause);
     if (amount < 0) {
       parties.allocator().debited(asset);
     }

@@ -1,5 +1,8 @@
 package org.tidewater.ledger;
 
+import java.util.List;
+import org.tidewater.protocol.message.Message;
+
 import java.util.Collection;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +56,7 @@ record PartsInRebuild(Parts parts) implements Workings {
     // Ahead of any SEEK, whose answer depends on it.
     parts.succession.tellAgain(link);
     parts.gazette.forget(link.neighbour());
+    parts.actions.reopened(link);
     parts.counterparties.mailbox().reopened(link);
   }
 
@@ -65,9 +69,20 @@ record PartsInRebuild(Parts parts) implements Workings {
             .loss()
             .next(lostFromMillis, timeMillis, parts.recovery.restoredMillis(), true));
     parts.advanceTo(timeMillis);
+    parts.actions.noteLoss();
     parts.trees.forgetRecords();
     parts.links.all().forEach(link -> parts.context.levels().doubt(link.neighbour()));
     parts.lostWork.forgetRecords();
+  }
+
+  @Override
+  public List<Testimony.Item> noticesFor(Link asker, boolean rootIsLost) {
+    return parts.actions.testify(asker, rootIsLost).stream().<Testimony.Item>map(Testimony.Noticed::new).toList();
+  }
+
+  @Override
+  public void hear(LedgerName from, Message.Notice notice) {
+    parts.actions.hear(from, notice, parts.recovery.isServing());
   }
 
   @Override

@@ -74,6 +74,7 @@ public final class Scales {
           Message.Echo _,
           Message.Speaks _,
           Message.Published _,
+          Message.OfActions _,
           Message.Probe _,
           Message.Mail _ ->
           null;

@@ -129,6 +129,11 @@ final class Trees implements Recovery.Children {
     return requireNonNull(find(tree), "not in that tree");
   }
 
+  /** The links to the children in the securities tree. */
+  List<Link> holdersOfSecurities() {
+    return securities == null ? List.of() : securities.childLinks();
+  }
+
   void addChild(Tree tree, Link child) {
     relay(tree).addChild(child);
     if (tree == Tree.SECURITIES) {

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.audit;
 
+import org.tidewater.protocol.value.Vouchers;
+
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -39,7 +41,7 @@ final class Conservation {
     }
     sequence = posting.sequence();
     Cause cause = posting.cause();
-    boolean isSupply = cause.kind() == Cause.Kind.ISSUE || cause.kind() == Cause.Kind.REDEEM;
+    boolean isSupply = cause.kind() == Cause.Kind.ISSUE || cause.kind() == Cause.Kind.REDEEM || (cause.kind() == Cause.Kind.INCOME && Vouchers.isOne(posting.asset()));
     if (cause.parentPosition() > 0 && hasParentFor(posting.asset())) {
       fromParents.merge(posting.asset(), posting.amount(), Conservation::add);
     } else if (cause.receipt() != null && cause.receipt().rebuilt()) {

@@ -43,7 +43,9 @@ public record Cause(
     TRANSFER,
     MOVE,
     ISSUE,
-    REDEEM
+    REDEEM,
+    /** A corporate action's proceeds. Its origin's reference is the action's id. */
+    INCOME
   }
 
   /**

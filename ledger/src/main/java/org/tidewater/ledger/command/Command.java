@@ -19,6 +19,7 @@ public sealed interface Command {
       permits Restrict,
           Control,
           Clearing,
+          CorporateAction,
           Access,
           Approving,
           Carding,

@@ -113,6 +113,7 @@ public final class CommandCodec {
       case Command.SealKey drawn -> drawn.key().write(out.writeByte(61));
       case Rebuilding step -> step.write(out.writeByte(62));
       case Clearing word -> word.write(out.writeByte(63));
+      case CorporateAction word -> word.write(out.writeByte(91));
       case Command.Excused excused -> excused.child().write(out.writeByte(34));
       case Command.Restored restored when restored.wallMillis() == 0 ->
           out.writeByte(31).writeList(restored.forgotten(), Newcomer::write);
@@ -233,6 +234,7 @@ public final class CommandCodec {
       case 61 -> new Command.SealKey(Secret.read(in));
       case 62 -> Rebuilding.read(in);
       case 63 -> Clearing.read(in);
+      case 91 -> CorporateAction.read(in);
       case 34 -> new Command.Excused(LedgerName.read(in));
       case 33 -> new Command.Unheard(LedgerName.read(in));
       default -> throw new MalformedException("no such command: " + tag);

@@ -214,6 +214,20 @@ public enum Refusal {
       "this ISIN has no decimals until the depository lists it with some, and nothing is rounded"),
   CARDS_UNCONFIRMED(
       "the ledger may have lost the revocation of a card; check its cards, and confirm them as you resume it"),
+  UNKNOWN_ACTION("this ledger knows no corporate action with this id"),
+  ACTION_CONFLICT("a corporate action with other terms has this id, even if it was withdrawn"),
+  RECORD_TIME_TOO_NEAR(
+      "the record time has passed, or is so near that a later trade may have settled already"),
+  TOO_MANY_ACTIONS("the depository keeps at most 10,000 corporate actions"),
+  NOT_RECORDED("the depository has yet to record this action, so its total is not known"),
+  WRONG_TOTAL("nothing was paid: the proceeds come to another total"),
+  ACTION_PAID("the depository has begun to pay this action"),
+  ACTION_WITHDRAWN("this corporate action has been withdrawn"),
+  PAYOUT_NOT_HELD("nothing puts these positions in doubt, or they have been paid"),
+  INCOME_ACCOUNT("this account holds proceeds that are being paid out, and no client debits it"),
+  VOUCHER("only a corporate action issues vouchers, and only the income account sells them"),
+  PROCEEDS_TO_COME(
+      "this ledger was rebuilt, and has yet to book a corporate action's vouchers again"),
   AMOUNT_NOT_LOST("no settled trade with this hash lacks its amount here");
 
   private final String explanation;

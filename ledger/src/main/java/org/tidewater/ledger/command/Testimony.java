@@ -1,5 +1,7 @@
 package org.tidewater.ledger.command;
 
+import org.tidewater.protocol.message.MessageCodec;
+
 import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -118,6 +120,9 @@ public record Testimony(List<Item> items, @Nullable End end) {
    */
   public record Undecided(Attempt attempt) implements Item {}
 
+  /** A corporate action, from level 3. These come before all else. */
+  public record Noticed(Message.Notice notice) implements Item {}
+
   /** What the sender's end of the link has in a tree, with each balance weighted by its asset. */
   public record Total(Tree tree, long weightedSum) implements Item {}
 
@@ -187,7 +192,7 @@ public record Testimony(List<Item> items, @Nullable End end) {
   public Testimony atFirstLevel() {
     return new Testimony(
         items.stream()
-            .filter(item -> !(item instanceof Total))
+            .filter(item -> !(item instanceof Total || item instanceof Noticed))
             .map(item ->
                 item instanceof Posted one
                     ? new Posted(one.position(), one.settlement(), one.via(), one.seal())
@@ -236,6 +241,7 @@ public record Testimony(List<Item> items, @Nullable End end) {
           leg.hash().write(out.writeByte(5).writeEnum(leg.tree()).writeEnum(leg.direction()));
       case Total(Tree tree, long sum) -> out.writeByte(7).writeEnum(tree).writeLong(sum);
       case Undecided(Attempt attempt) -> attempt.write(out.writeByte(4));
+      case Noticed(Message.Notice notice) -> MessageCodec.write(notice, out.writeByte(10));
     }
   }
 
@@ -267,6 +273,12 @@ public record Testimony(List<Item> items, @Nullable End end) {
       case 6 -> new Hearsay(Cutoff.read(in), Secret.read(in));
       case 7 -> new Total(Tree.read(in), in.readLong());
       case 4 -> new Undecided(Attempt.read(in));
+      case 10 -> {
+        if (MessageCodec.read(in) instanceof Message.Notice notice) {
+          yield new Noticed(notice);
+        }
+        throw new MalformedException("only a notice shows a corporate action");
+      }
       default -> throw new MalformedException("no such item of testimony");
     };
   }

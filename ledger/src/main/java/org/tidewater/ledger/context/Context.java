@@ -57,6 +57,7 @@ public final class Context {
   private long upgradedMillis;
 
   private Loss loss = Loss.NONE;
+  private RecordDates recordDates = RecordDates.NONE;
   private long messagePosition;
 
   /** Not stored: it follows from the state of recovery. */
@@ -116,6 +117,14 @@ public final class Context {
 
   public void whenTheCalendarChanges(Runnable listener) {
     onNewCalendar.add(listener);
+  }
+
+  public void heed(RecordDates actions) {
+    recordDates = actions;
+  }
+
+  public RecordDates recordDates() {
+    return recordDates;
   }
 
   public Headroom headroom() {

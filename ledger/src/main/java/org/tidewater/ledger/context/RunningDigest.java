@@ -106,6 +106,9 @@ public final class RunningDigest {
               case Message.Restated m ->
                   63 + of(m.attempt()) + m.leg().amount().units() + m.seal().bits();
               case Message.Resumed _ -> 62;
+              case Message.Notice m -> 41 + m.seal().bits();
+              case Message.Proceeds m -> 42 + m.action().high() + m.position().units() * ODD;
+              case Message.Present m -> 43 + m.hash().word0() + m.leg().amount().units();
               case Message.Hold m -> 60 + of(m.attempt());
               case Message.Release m -> 61 + of(m.attempt());
               case Message.Watermark m -> 15 + m.reached().epochMillis() * ODD;

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.gazette;
 
+import org.tidewater.protocol.value.Vouchers;
+
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -48,7 +50,9 @@ public record Publisher(Context context, Book book, Gazette gazette) {
     Map<Long, Instrument> news = listed.isWhole() ? new TreeMap<>() : inIssue();
     for (Instrument one : asked) {
       Instrument known = news.getOrDefault(one.asset().stem(), listed.find(one.asset()));
-      if (known != null
+      if (Vouchers.isOne(one.asset())) {
+        return new Result.Refused(Refusal.VOUCHER, Field.ISIN);
+      } else if (known != null
           ? !known.asset().equals(one.asset())
           : hasOtherDecimals(book, one.asset())) {
         return new Result.Refused(Refusal.INSTRUMENT_CONFLICT, Field.DECIMALS);
@@ -84,8 +88,8 @@ public record Publisher(Context context, Book book, Gazette gazette) {
   private Map<Long, Instrument> inIssue() {
     Map<Long, Instrument> found = new TreeMap<>();
     book.forEachLockedTotal((asset, _) -> {
-      if (asset.tree() == Tree.SECURITIES) {
-        found.put(asset.stem(), new Instrument(asset, false));
+      if (asset.tree() == Tree.SECURITIES && !Vouchers.isOne(asset)) {
+ found.put(asset.stem(), new Instrument(asset, false));
       }
     });
     return found;

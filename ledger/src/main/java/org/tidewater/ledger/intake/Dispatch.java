@@ -1,5 +1,8 @@
 package org.tidewater.ledger.intake;
 
+import org.tidewater.ledger.command.CorporateAction;
+import org.tidewater.ledger.corporate.CorporateActions;
+
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,7 @@ public record Dispatch(
     Restrictions restrictions,
     Roster roster,
     Publisher publisher,
+    CorporateActions actions,
     Rebuild rebuild,
     OldClaims claims,
     Counterparties counterparties,
@@ -71,6 +75,7 @@ public record Dispatch(
           new Result.Refused(Refusal.FORBIDDEN, Field.NONE);
       case Command.Restrict restrict -> restrict(restrict);
       case Clearing word -> rebuild.clear(word);
+      case CorporateAction word -> actions.apply(word);
       case Command.RaiseLimit raise -> context.raiseLimit(raise.limit(), raise.value());
       case Command.SetPause change -> allocator.pauses().policies().change(change, book);
       case Command.Shipped pages -> journal.note(pages);
@@ -91,6 +96,7 @@ public record Dispatch(
               || refusals.binding(Subject.issue(issue)) != null;
       case Carding.Add add -> counterparties.trusts(add.card()) || refusals.wasRefused(add);
       case Command.Publish change -> context.rulebook().has(change.bulletin());
+      case CorporateAction word -> actions.judge(word) != null;
       default -> false;
     };
   }

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.intake;
 
+import org.tidewater.protocol.value.Vouchers;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -107,6 +109,7 @@ public final class Vetting {
               .or(() -> checkFunds(move.from(), move.leg()));
       case Order.Issue issue ->
           checkRoot(issue.account(), issue.leg())
+              .or(() -> unless(!Vouchers.isOne(issue.leg().asset()), Refusal.VOUCHER, Field.ASSET))
               .or(() -> checkListed(issue.leg().asset(), Field.ASSET))
               .or(() ->
                   unless(
@@ -130,7 +133,8 @@ public final class Vetting {
     } else if (!context.config().permits(order.scope())) {
       return refuse(Refusal.NOT_INTERNAL, Field.INTERNAL);
     }
-    first = checkOtherSide(request, order, drawn);
+    first = checkProceeds(order);
+    first = first.isPresent() ? first : checkOtherSide(request, order, drawn);
     first = first.isPresent() ? first : checkRoutes(order);
     if (first.isPresent()) {
       return first;
@@ -142,6 +146,19 @@ public final class Vetting {
     return first.isPresent()
         ? first
         : unless(!defersUntold(order, nowMillis), Refusal.DATE_UNTOLD, Field.SETTLEMENT_DATE);
+  }
+
+  /** What a corporate action is paying out is no client's to spend. */
+  private Optional<Refused> checkProceeds(Order.Settle order) {
+    Split gives = order.gives();
+    for (int i = 0; gives != null && i < gives.allocations().size(); i++) {
+      if (context.recordDates().isIncome(gives.allocations().get(i).account())) {
+        Field field = gives.asset().tree() == Tree.CASH ? Field.CASH_ACCOUNT : Field.SECURITIES_ACCOUNT;
+        return Optional.of(Refused.inSplit(Refusal.INCOME_ACCOUNT, field, gives, i));
+      }
+    }
+    Split securities = order.securities();
+    return unless(securities == null || order.cash() == null || !Vouchers.isOne(securities.asset()), Refusal.VOUCHER, Field.ISIN);
   }
 
   /** Whether the version that it amends, or the allegement that it accepts, has its day already. */
@@ -211,6 +228,7 @@ public final class Vetting {
 
   private Optional<Refused> checkFunds(AccountPath account, Leg leg) {
     return checkListed(leg.asset(), Field.ASSET)
+        .or(() -> unless(!context.recordDates().isIncome(account), Refusal.INCOME_ACCOUNT, Field.FROM))
         .or(() ->
             unless(
                 ResolvedLeg.of(book.get(account), leg).isFunded(),
@@ -250,7 +268,7 @@ public final class Vetting {
     if (!list.isWhole() && asset.decimals() > 0 && list.find(asset) == null) {
       return refuse(Refusal.UNLISTED_FRACTION, field);
     }
-    if (!list.isWhole() || asset.tree() == Tree.CASH) {
+    if (!list.isWhole() || asset.tree() == Tree.CASH || Vouchers.isOne(asset)) {
       return PASSED;
     }
     Instrument listed = list.find(asset);

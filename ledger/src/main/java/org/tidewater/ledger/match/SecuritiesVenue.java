@@ -151,6 +151,7 @@ public final class SecuritiesVenue implements Venue {
    */
   private boolean isCurrent(OpenRecord lock) {
     return decidingMillis() < lock.cutoffMillis()
+        && context.recordDates().admits(lock.asset(), lock.cutoffMillis())
         && (!toCash.isRemote()
             || lock.kind() == Kind.TRANSFER
             || context.nowMillis() <= freshUntilMillis);
@@ -177,6 +178,7 @@ public final class SecuritiesVenue implements Venue {
         watermarkMillis = Math.max(watermarkMillis, watermark.reached().epochMillis());
         freshUntilMillis = context.nowMillis() + context.ladder().staleWatermarkMillis();
         matcher.closeUpTo(watermarkMillis);
+        context.recordDates().closedUpTo(watermarkMillis);
       }
       case Message.Wanted _, Message.Unwanted _, Message.Matched _ ->
           context.raise(Alarm.NEIGHBOUR_MISBEHAVED);

@@ -1,5 +1,9 @@
 package org.tidewater.ledger.oversight;
 
+import org.tidewater.protocol.value.ActionTerms;
+import org.tidewater.ledger.command.CorporateAction;
+import java.time.Instant;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -102,10 +106,34 @@ public final class Actions {
       case Clearing.StateLeg(var hash, var leg) ->
           plain(Verb.DECIDE_HELD, hash.toString(), "settled for " + text(leg));
       case Command.Publish change -> publish(change.bulletin());
+      case CorporateAction word -> corporate(word);
       case Command.ClearAlarms _ -> plain(Verb.CLEAR_ALARMS, "", "");
       case Approving.SetRule change -> plain(Verb.SET_APPROVAL_RULE, "", text(change.rule()));
       default -> null;
     };
+  }
+
+  private Action corporate(CorporateAction word) {
+    return switch (word) {
+      case CorporateAction.Announce(var terms, var payer) ->
+          plain(Verb.ANNOUNCE_ACTION, word.id(), text(terms) + ", through " + payer);
+      case CorporateAction.Withdraw _ -> plain(Verb.WITHDRAW_ACTION, word.id(), "");
+      case CorporateAction.Pay pay -> plain(Verb.PAY_ACTION, word.id(), pay.total() + " minor units");
+      case CorporateAction.Correct change ->
+          plain(Verb.CORRECT_POSITION, word.id(), change.account() + " held " + change.position() + " units");
+      case CorporateAction.Confirm _ -> plain(Verb.CONFIRM_POSITIONS, word.id(), "");
+    };
+  }
+
+  private static String text(ActionTerms terms) {
+    return "%s of %s for each %s, recorded at %s and paid at %s%s"
+        .formatted(
+            lower(terms.type()),
+            text(terms.currency(), terms.numerator()),
+            text(terms.security(), terms.denominator()),
+            Instant.ofEpochMilli(terms.recordMillis()),
+            Instant.ofEpochMilli(terms.paymentMillis()),
+            terms.exDay() == 0 ? "" : ", ex on " + LocalDate.ofEpochDay(terms.exDay()));
   }
 
   private Action issue(Grant grant) {

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.oversight;
 
+import org.tidewater.ledger.command.CorporateAction;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.Consumer;
@@ -297,7 +299,7 @@ public final class Oversight {
     }
     return rule.on()
         && switch (request) {
-          case Access.Issue _, Carding.Add _ -> !isSoAlready.test(request);
+          case Access.Issue _, Carding.Add _, CorporateAction _ -> !isSoAlready.test(request);
           case Approving.SetRule change ->
               !change.rule().equals(rule)
                   && (change.revision().equals(proposals.revision())

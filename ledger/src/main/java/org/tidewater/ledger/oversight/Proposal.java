@@ -1,5 +1,7 @@
 package org.tidewater.ledger.oversight;
 
+import org.tidewater.ledger.command.CorporateAction;
+
 import java.util.Comparator;
 import java.util.HexFormat;
 import org.tidewater.ledger.command.Access;
@@ -100,7 +102,7 @@ public record Proposal(
 
   /** Such a request has a new id each time that it waits, or an old approval would serve again. */
   static boolean canBeAskedAgain(Command.Request request) {
-    return request instanceof Carding.Add || request instanceof Approving.SetRule;
+    return request instanceof Carding.Add || request instanceof Approving.SetRule || request instanceof CorporateAction;
   }
 
   boolean isAskedBy(Command.Request other) {

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.oversight;
 
+import org.tidewater.ledger.command.CorporateAction;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -138,7 +140,7 @@ public final class Proposals {
       case Command.Instruct sent -> move(sent.client(), sent.reference());
       case Command.Invalid item -> move(item.client(), item.reference());
       case Access.Issue _ -> byDigest.get(Proposal.idOf(request));
-      case Carding.Add _, Approving.SetRule _ -> waitingByRequest.get(Proposal.idOf(request));
+      case Carding.Add _, Approving.SetRule _, CorporateAction _ -> waitingByRequest.get(Proposal.idOf(request));
       default -> null;
     };
   }

@@ -45,6 +45,11 @@ public record Action(
     FAIL,
     PUBLISH,
     /** Nobody's doing: an instruction was still open at a business day's cut-off. */
-    MISS_CUT_OFF
+    MISS_CUT_OFF,
+    ANNOUNCE_ACTION,
+    WITHDRAW_ACTION,
+    PAY_ACTION,
+    CORRECT_POSITION,
+    CONFIRM_POSITIONS
   }
 }

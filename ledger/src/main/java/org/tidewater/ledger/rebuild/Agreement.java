@@ -1,5 +1,7 @@
 package org.tidewater.ledger.rebuild;
 
+import org.tidewater.protocol.value.Vouchers;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -117,8 +119,14 @@ final class Agreement {
     return disputed.keySet().stream().filter(this::isDisputed).count();
   }
 
-  /** Each weight is odd, so a difference in one asset always shows. The sum may wrap. */
+  /**
+   * Each weight is odd, so a difference in one asset always shows. The sum may wrap. Vouchers are
+   * left out, since rebuilt books get theirs again only once they serve.
+   */
   private static void add(Map<Tree, Long> sums, Asset asset, long units) {
+    if (Vouchers.isOne(asset)) {
+      return;
+    }
     long spread = asset.packed() * GOLDEN_RATIO;
     sums.computeIfPresent(
         asset.tree(), (_, sum) -> sum + ((spread ^ (spread >>> Integer.SIZE)) | 1) * units);

@@ -53,6 +53,7 @@ final class Deposer {
   private final Renumbering renumbering;
   private final boolean toOtherRoot;
   private final boolean toChild;
+  private List<Testimony.Item> preface = List.of();
 
   Deposer(
       Context context,
@@ -68,6 +69,10 @@ final class Deposer {
     this.renumbering = renumbering;
     this.toOtherRoot = link.neighbour().equals(config.otherRoot());
     this.toChild = !config.trusts(link.neighbour());
+  }
+
+  void beginWith(List<Testimony.Item> items) {
+    preface = items;
   }
 
   Deposition whileServing(
@@ -242,11 +247,11 @@ final class Deposer {
   }
 
   private Deposition depose(Postings postings, List<Testimony.Item> items, Testimony.End end) {
+    items.addAll(0, preface);
     LongUnaryOperator renumbered = renumbering.of(link.neighbour());
     AccountPath omnibus = AccountPath.omnibusOf(link.neighbour());
-    ToLongFunction<JournalLine.Posting> position =
-        posting ->
-            toChild
+    // Proceeds are no settlement: rebuilt books work them out again.
+    ToLongFunction<JournalLine.Posting> position = posting -> posting.cause().kind() == Cause.Kind.INCOME ? 0 : toChild
                 ? (posting.account().equals(omnibus)
                     ? renumbered.applyAsLong(posting.cause().childPosition())
                     : 0)

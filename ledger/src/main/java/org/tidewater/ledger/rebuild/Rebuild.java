@@ -204,6 +204,8 @@ public final class Rebuild {
     for (Testimony.Item item : heard.page().items()) {
       if (item instanceof Testimony.Total total) {
         agreement.hear(heard.from(), total);
+      } else if (item instanceof Testimony.Noticed(var notice)) {
+        workings.hear(heard.from(), notice);
       } else {
         evidence.take(witness, item);
       }
@@ -413,6 +415,7 @@ public final class Rebuild {
       return null;
     }
     Deposer deposer = new Deposer(context, link, request, suspense, renumbering);
+    deposer.beginWith(workings.noticesFor(link, request.rootIsLost()));
     Role role = context.config().role();
     if (isRebuilding()) {
       // An institution has lost what its own clients were told.
@@ -539,6 +542,23 @@ public final class Rebuild {
   public boolean mayLackSettlement(Tree tree, @Nullable LedgerName asker) {
     return (tree == Tree.SECURITIES && workings.holdsMatchOf(asker))
         || (asker != null && doubts.concern(asker, asset -> asset.tree() == tree));
+  }
+
+  /** Whether a child's omnibus, or with null an own account, may lack a settlement of this asset. */
+  public boolean mayLackLegOf(@Nullable LedgerName child, Asset asset) {
+    AccountPath account = child == null ? null : AccountPath.omnibusOf(child);
+    return whyUnreadable(account, asset::equals) != null
+        || workings.holdsMatchOf(child)
+        || (context.aftermath().unbooked(asset) != 0
+            && suspense.unposted().anyMatch(leg -> leg.account().equals(account) && leg.asset().equals(asset)));
+  }
+
+  /** The same for a settlement that was decided here, and that only an absent ledger may know. */
+  public boolean mayLackLegWithAnAbsentChild(@Nullable LedgerName child) {
+    Witness witness = witnesses.find(child);
+    return !context.config().role().isHub()
+        && witnesses.lacksSomeBelow()
+        && (child == null || (witness != null && witness.mayHaveForgotten()));
   }
 
   /** The parent in this tree, if it may have a leg whose owner here or below has forgotten it. */

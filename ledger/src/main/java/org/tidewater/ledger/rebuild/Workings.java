@@ -1,5 +1,8 @@
 package org.tidewater.ledger.rebuild;
 
+import java.util.List;
+import org.tidewater.protocol.message.Message;
+
 import java.util.Collection;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,12 @@ public interface Workings {
 
   /** All that was on its way over this link has been dropped. */
   void cut(Link link);
+
+  /** The corporate actions that it can show a neighbour. */
+  List<Testimony.Item> noticesFor(Link asker, boolean rootIsLost);
+
+  /** A neighbour has shown one. It must be known before the settlements that follow it. */
+  void hear(LedgerName from, Message.Notice notice);
 
   /** It carries work again. */
   void reopened(Link link);

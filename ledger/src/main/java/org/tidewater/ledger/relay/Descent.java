@@ -1,5 +1,8 @@
 package org.tidewater.ledger.relay;
 
+import static java.util.Objects.requireNonNull;
+import org.tidewater.protocol.value.Vouchers;
+
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
@@ -138,9 +141,14 @@ public final class Descent {
         posting.seal(),
         HolderCode.ABOVE,
         null);
-    if (posting.balance() != total - context.aftermath().unbooked(asset)) {
+    if (posting.balance() != total - context.aftermath().unbooked(asset) && !mayLag(asset)) {
       context.raise(Alarm.OMNIBUS_MISMATCH);
     }
+  }
+
+  /** After a rebuild, one end of a link may have yet to book a corporate action's vouchers again. */
+  private boolean mayLag(Asset asset) {
+    return Vouchers.isOne(asset) && requireNonNull(gate.parent()).restarts() > 0;
   }
 
   /** The venue settles a match. The payer first, so that no total is ever above what was issued. */

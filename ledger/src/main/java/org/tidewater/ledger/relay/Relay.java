@@ -1,5 +1,7 @@
 package org.tidewater.ledger.relay;
 
+import java.util.List;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.BiConsumer;
@@ -202,6 +204,11 @@ public final class Relay {
   /** For this ledger's own venue, and for listing. */
   public Records records() {
     return records;
+  }
+
+  /** In the order of their joining. */
+  public List<Link> childLinks() {
+    return children.all().stream().map(child -> child.link).toList();
   }
 
   public @Nullable Link parent() {

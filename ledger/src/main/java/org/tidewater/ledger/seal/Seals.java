@@ -48,6 +48,7 @@ public final class Seals {
 
   private static final byte OF_ENTROPY = 4;
   private static final byte OF_A_DECOY = 5;
+  private static final byte OF_AN_ACTION = 6;
   private static final byte OF_AN_INSTITUTION = 9;
 
   /** What a memo says. */
@@ -233,7 +234,27 @@ public final class Seals {
       return OptionalInt.empty();
     }
     ByteBuffer mac = mac(subject);
-    long code = (seal.bits() - mac.getLong(48)) * inverse(mac.getLong(56) | 1);
+    return codeIn(seal, mac.getLong(48), mac.getLong(56));
+  }
+
+  /** A secret of a corporate action's, which these books give again after any loss. */
+  public Secret derive(ByteWriter subject, Hasher hasher) {
+    return hasher.mac(key == null ? new Secret(0, 0, 0, 0) : key, OF_AN_ACTION, subject.toArray());
+  }
+
+  /** A seal on any bytes. */
+  public Seal seal(ByteWriter subject, int code, Hasher hasher) {
+    Secret mac = derive(subject, hasher);
+    return new Seal(mac.word0() + (mac.word1() | 1) * Integer.toUnsignedLong(code));
+  }
+
+  public OptionalInt open(Seal seal, ByteWriter subject, Hasher hasher) {
+    Secret mac = derive(subject, hasher);
+    return hasKey() ? codeIn(seal, mac.word0(), mac.word1()) : OptionalInt.empty();
+  }
+
+  private static OptionalInt codeIn(Seal seal, long offset, long factor) {
+    long code = (seal.bits() - offset) * inverse(factor | 1);
     return code >>> Integer.SIZE == 0 ? OptionalInt.of((int) code) : OptionalInt.empty();
   }
 

@@ -76,6 +76,7 @@ public final class Suspense {
   private @Nullable AccountPath account;
   private final CheckedNumber size = new CheckedNumber();
   private Consumer<Settlement> onRemoval = _ -> {};
+  private Consumer<HashLock> onArrival = _ -> {};
 
   public Suspense(Context context, Book book) {
     this.context = context;
@@ -86,6 +87,11 @@ public final class Suspense {
   /** It hears of each entry that goes, or is about to be replaced. */
   public void whenOneGoes(Consumer<Settlement> listener) {
     onRemoval = listener;
+  }
+
+  /** It hears the hash of each entry that has just been added. */
+  public void whenOneComes(Consumer<HashLock> listener) {
+    onArrival = listener;
   }
 
   public int size() {
@@ -120,6 +126,7 @@ public final class Suspense {
     entries.computeIfAbsent(entry.hash(), _ -> new ArrayList<>(2)).add(entry);
     count(entry, 1);
     marks.add(entry.settlement(), entry.payer());
+    onArrival.accept(entry.hash());
     pocketsOf(entry)
         .forEach(pocket -> waiting.computeIfAbsent(pocket, _ -> new TreeSet<>()).add(entry.hash()));
   }

@@ -1,5 +1,9 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.corporate.CorporateActions;
+import org.tidewater.ledger.intake.OwnDesk;
+import org.tidewater.ledger.corporate.OwnInstructions;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -115,6 +119,7 @@ public final class Parties {
   private final LostWork lostWork;
   private final Precautions precautions;
   private final Feeds feeds;
+  private final CorporateActions actions;
 
   public Parties(
       Context context,
@@ -127,7 +132,8 @@ public final class Parties {
       Restrictions restrictions,
       Roster roster,
       Publisher publisher,
-      Rebuild rebuild) {
+      Rebuild rebuild,
+      Function<OwnInstructions, CorporateActions> newActions) {
     this.context = context;
     this.book = book;
     this.archive = archive;
@@ -287,6 +293,7 @@ public final class Parties {
             oversight);
     Controls controls =
         new Controls(context, table, changes, references, refusals, oversight.proposals());
+    actions = newActions.apply(new OwnDesk(context, archive, table, footprint, arrivals, intake));
     dispatch =
         new Dispatch(
             context,
@@ -295,8 +302,9 @@ public final class Parties {
             journal,
             restrictions,
             roster,
-            publisher,
-            rebuild,
+ publisher,
+ actions,
+ rebuild,
             claims,
             counterparties,
             credentials,
@@ -389,6 +397,10 @@ public final class Parties {
 
   public Reception reception() {
     return reception;
+  }
+
+  public CorporateActions actions() {
+    return actions;
   }
 
   public LostWork lostWork() {

@@ -44,7 +44,13 @@ public enum Alarm {
   /** After a rebuild, a child's balances differ from its omnibus. That child is suspended. */
   CHILD_DIFFERS,
   /** It has restarted with no whole run at its keeper, and no parent had word of its last work. */
-  UNPROVED_START;
+  UNPROVED_START,
+  /** A corporate action is due, and waits for an operator here or at a child. */
+  PAYOUT_HELD,
+  /** After a loss, a corporate action's terms or positions differ from those that it was paid by. */
+  PROCEEDS_DIFFER,
+  /** Vouchers were presented here, and the account {@code paying-agent} could not pay for them. */
+  PAYING_AGENT_SHORT;
 
   public boolean freezes() {
     return this == OMNIBUS_MISMATCH

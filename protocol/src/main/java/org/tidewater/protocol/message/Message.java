@@ -1,5 +1,10 @@
 package org.tidewater.protocol.message;
 
+import org.tidewater.protocol.value.ActionId;
+import org.tidewater.protocol.value.ActionStage;
+import org.tidewater.protocol.value.ActionTerms;
+import org.tidewater.protocol.value.Deadline;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Address;
@@ -273,6 +278,28 @@ public sealed interface Message {
       }
     }
   }
+
+  /** About a corporate action, in the securities tree. From level 3. */
+  sealed interface OfActions extends Message {}
+
+  /** Downwards, how far the depository has taken an action. Upwards, one that it may have lost. */
+  record Notice(ActionTerms terms, ActionStage stage, Seal seal) implements OfActions {}
+
+  /**
+   * The child held this position at the record time, and is paid for it. The vouchers are now in
+   * its omnibus, unless it is a fund.
+   *
+   * @param secret for a fund, that of the transfer by which it collects its cash
+   */
+  record Proceeds(ActionId action, Amount position, Secret secret) implements OfActions {
+    public static final Secret IN_VOUCHERS = new Secret(0, 0, 0, 0);
+  }
+
+  /**
+   * A ticket that asks for cash. One for vouchers goes up to the depository, and down to the paying
+   * ledger. A fund's goes to its parent.
+   */
+  record Present(HashLock hash, Leg leg, Deadline deadline) implements OfActions {}
 
   /** Measures the queues on one link. It ends no record. */
   sealed interface Probe extends Message {}

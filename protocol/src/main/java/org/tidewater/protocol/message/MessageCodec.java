@@ -1,5 +1,11 @@
 package org.tidewater.protocol.message;
 
+import org.tidewater.protocol.value.ActionId;
+import org.tidewater.protocol.value.ActionStage;
+import org.tidewater.protocol.value.ActionTerms;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Deadline;
+
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.tidewater.protocol.message.Message.Claim;
@@ -46,7 +52,7 @@ public final class MessageCodec {
   /** The size of each type of message, by its tag, or 0 where there is none. */
   private static final int[] BYTES = {
     0, 59, 33, 33, 41, 75, 50, 42, 41, 51, 43, 34, 34, 42, 9, 6, 5, 13, 67, 83, 49, 5, 3, 0, 0, 0,
-    0, 0, 2, 6, 9, 9, 161, 1, 0, 41, 41, 1, 59, 53, 54, 0, 0, 0, 0, 81, 9, 5, 10, 9, 17, 9, 0, 0, 0,
+    0, 0, 2, 6, 9, 9, 161, 1, 0, 41, 41, 1, 59, 53, 54, 79, 57, 57, 0, 81, 9, 5, 10, 9, 17, 9, 0, 0, 0,
     0, 34, 41, 161, 10, 67, 521
   };
 
@@ -163,6 +169,20 @@ public final class MessageCodec {
         if (m.scope() != null) {
           m.scope().write(out);
         }
+      }
+      case Message.Notice m -> {
+        m.terms().write(out.writeByte(41));
+        m.seal().write(out.writeEnum(m.stage()));
+      }
+      case Message.Proceeds m -> {
+        m.action().write(out.writeByte(42));
+        m.position().write(out);
+        m.secret().write(out);
+      }
+      case Message.Present m -> {
+        m.hash().write(out.writeByte(43));
+        m.leg().write(out);
+        m.deadline().write(out);
       }
       case Message.Seek m -> writeSeek(m, out.writeByte(39));
       case Message.Echo m -> m.asset().write(out.writeByte(46));
@@ -325,6 +345,9 @@ public final class MessageCodec {
       case 60 -> readRestated(in, hasher, true, marked);
       case 46 -> new Message.Echo(Asset.read(in));
       case 39 -> readSeek(in);
+      case 41 -> new Message.Notice(ActionTerms.read(in), in.readEnum(ActionStage.values()), Seal.read(in));
+      case 42 -> new Message.Proceeds(ActionId.read(in), Amount.read(in), Secret.read(in));
+      case 43 -> new Message.Present(HashLock.read(in), Leg.read(in), Deadline.read(in));
       case 40 -> {
         boolean isLast = in.readBoolean();
         yield new Message.Unseen(readSeek(in), isLast);

@@ -211,7 +211,11 @@ public final class Refusals {
           DECIDED_ELSEWHERE,
           NOBODY_SAW_IT_SETTLE ->
           ErrorCode.REBUILD_CONFLICT;
-      case SUSPENSE_ACCOUNT -> ErrorCode.INVALID_VALUE;
+      case SUSPENSE_ACCOUNT, INCOME_ACCOUNT, VOUCHER -> ErrorCode.INVALID_VALUE;
+      case UNKNOWN_ACTION -> ErrorCode.NOT_FOUND;
+      case ACTION_CONFLICT -> ErrorCode.REFERENCE_CONFLICT;
+      case RECORD_TIME_TOO_NEAR, TOO_MANY_ACTIONS, NOT_RECORDED, WRONG_TOTAL, ACTION_PAID, ACTION_WITHDRAWN, PAYOUT_NOT_HELD -> ErrorCode.INVALID_VALUE;
+      case PROCEEDS_TO_COME -> ErrorCode.IN_SUSPENSE;
       case NOT_A_CHILD -> ErrorCode.NOT_A_CHILD;
       // The server draws the secret, so a bad one is no fault of the client's.
       case BAD_SECRET -> ErrorCode.INTERNAL_ERROR;

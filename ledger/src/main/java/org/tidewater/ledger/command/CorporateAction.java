@@ -1,0 +1,71 @@
+package org.tidewater.ledger.command;
+
+import org.tidewater.protocol.value.ActionId;
+import org.tidewater.protocol.value.ActionTerms;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.wire.MalformedException;
+
+/** An operator's word on a corporate action. Sending one again changes nothing. */
+public sealed interface CorporateAction extends Command.Request {
+  ActionId id();
+
+  /** At the depository. {@code payingLedger} is its child that buys this currency's vouchers. */
+  record Announce(ActionTerms terms, LedgerName payingLedger) implements CorporateAction {
+    @Override
+    public ActionId id() {
+      return terms.id();
+    }
+  }
+
+  /** At the depository, until it has begun to pay. */
+  record Withdraw(ActionId id) implements CorporateAction {}
+
+  /** At the depository: pay at the payment time, if the proceeds come to so many minor units. */
+  record Pay(ActionId id, long total) implements CorporateAction {}
+
+  /** At a ledger whose payout is held: this account held so much at the record time. */
+  record Correct(ActionId id, AccountPath account, Amount position, Revision revision)
+      implements CorporateAction {}
+
+  /** At a ledger whose payout is held: the positions are right as they stand at this revision. */
+  record Confirm(ActionId id, Revision revision) implements CorporateAction {}
+
+  default void write(ByteWriter out) {
+    switch (this) {
+      case Announce(var terms, var payingLedger) -> {
+        terms.write(out.writeByte(1));
+        payingLedger.write(out);
+      }
+      case Withdraw(var id) -> id.write(out.writeByte(2));
+      case Pay(var id, long total) -> {
+        id.write(out.writeByte(3));
+        out.writeLong(total);
+      }
+      case Correct(var id, var account, var position, var revision) -> {
+        id.write(out.writeByte(4));
+        account.write(out);
+        position.write(out);
+        revision.write(out);
+      }
+      case Confirm(var id, var revision) -> {
+        id.write(out.writeByte(5));
+        revision.write(out);
+      }
+    }
+  }
+
+  static CorporateAction read(ByteReader in) {
+    return switch (in.readByte()) {
+      case 1 -> new Announce(ActionTerms.read(in), LedgerName.read(in));
+      case 2 -> new Withdraw(ActionId.read(in));
+      case 3 -> new Pay(ActionId.read(in), in.readLong());
+      case 4 ->
+          new Correct(ActionId.read(in), AccountPath.read(in), Amount.read(in), Revision.read(in));
+      case 5 -> new Confirm(ActionId.read(in), Revision.read(in));
+      default -> throw new MalformedException("no such word on a corporate action");
+    };
+  }
+}

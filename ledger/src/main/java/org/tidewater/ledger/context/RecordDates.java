@@ -1,0 +1,22 @@
+package org.tidewater.ledger.context;
+
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.protocol.value.Asset;
+
+/** What corporate actions ask of a ledger's ordinary work. */
+public interface RecordDates {
+  RecordDates NONE = new RecordDates() {};
+
+  /** Whether a venue may match a lock of this security with this cut-off. */
+  default boolean admits(Asset security, long cutoffMillis) {
+    return true;
+  }
+
+  /** At the depository: every attempt with a cut-off up to this time has ended, or is held. */
+  default void closedUpTo(long watermarkMillis) {}
+
+  /** Whether this account holds proceeds that have yet to be paid out, so no client debits it. */
+  default boolean isIncome(AccountPath account) {
+    return false;
+  }
+}

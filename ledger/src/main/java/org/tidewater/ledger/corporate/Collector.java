@@ -1,0 +1,336 @@
+package org.tidewater.ledger.corporate;
+
+import static java.util.Objects.requireNonNull;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.protocol.value.Deadline;
+import java.util.function.Function;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.ledger.link.Link;
+import java.util.List;
+import java.util.Map;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.MessageCodec;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.rebuild.Rebuild;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Secret;
+import java.util.Set;
+import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.protocol.value.Ticket;
+import org.tidewater.ledger.table.Timers;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.tidewater.protocol.value.Vouchers;
+
+/**
+ * An institution's part in turning proceeds into cash. Its top ledger sells vouchers to the paying
+ * ledger, and each fund is paid by its parent. Both are ordinary instructions by ticket, so they
+ * settle once or not at all, and a rebuild finds them as it finds any other.
+ */
+final class Collector {
+  /** Whoever opens it, and is named by the depository, buys vouchers with what it holds. */
+  static final AccountPath PAYING_AGENT = new AccountPath("paying-agent");
+
+  /** In minor units. */
+  static final long LOT = 1_000_000;
+
+  /** Proceeds that come within this are sold as one sum. */
+  private static final long GATHER_MILLIS = 1_000;
+
+  private static final long FIRST_REPEAT_MILLIS = 1_000;
+  private static final int ATTEMPTS_A_TICKET = 6;
+
+  /** An instruction of this ledger's whose ticket is repeated until it ends. */
+  private record Asking(Message.Present ticket, long nextMillis, long gapMillis) {}
+
+  private final Context context;
+  private final Book book;
+  private final Rebuild rebuild;
+  private final Notices notices;
+  private final Till till;
+  private final OwnInstructions instructions;
+  private final Map<HashLock, Asking> asking = new TreeMap<>();
+
+  /** The hashes of trades in vouchers that a rebuild has put in suspense. */
+  private final Set<HashLock> strays = new TreeSet<>();
+
+  private long sellsFromMillis;
+
+  // Apart, so that nothing about a sale depends on whether there are funds.
+  private long sales;
+  private long others;
+
+  Collector(
+      Context context, Book book, Rebuild rebuild, Notices notices, Till till, OwnInstructions instructions) {
+    this.context = context;
+    this.book = book;
+    this.rebuild = rebuild;
+    this.notices = notices;
+    this.till = till;
+    this.instructions = instructions;
+  }
+
+  /** Vouchers have come, or have been sold. */
+  void gather() {
+    sellsFromMillis = context.nowMillis() + GATHER_MILLIS;
+  }
+
+  /** Asks for the cash that these actions need. Returns when it is next to be called. */
+  long run(List<Distribution> due) {
+    asking.keySet().removeIf(hash -> !instructions.isOpen(hash, true));
+    boolean isAsking = context.config().isFund() ? collect(due) : sell(due);
+    long nowMillis = context.nowMillis();
+    long nextMillis = isAsking ? Timers.NEVER : Math.max(sellsFromMillis, nowMillis + 1);
+    if (!isAsking && nowMillis >= sellsFromMillis) {
+      nextMillis = nowMillis + FIRST_REPEAT_MILLIS;
+    }
+    Link parent = requireNonNull(notices.parent());
+    asking.replaceAll((_, one) -> one.nextMillis() <= nowMillis ? repeat(one, parent) : one);
+    return asking.values().stream().mapToLong(Asking::nextMillis).reduce(nextMillis, Math::min);
+  }
+
+  private Asking repeat(Asking one, Link parent) {
+    long nowMillis = context.nowMillis();
+    long expiryMillis = context.ladder().expiryMillis(one.ticket().deadline());
+    if (nowMillis < expiryMillis
+        && notices.carries(parent)
+        && !parent.isCongested(context.limits())
+        && !context.closures().isDraining()) {
+      parent.send(one.ticket());
+    }
+    long gapMillis = Math.min(2 * one.gapMillis(), context.ladder().longestAttemptMillis());
+    return new Asking(one.ticket(), nowMillis + one.gapMillis(), gapMillis);
+  }
+
+  /** False if a sale is needed, and cannot start yet. */
+  private boolean sell(List<Distribution> due) {
+    Map<Asset, Long> needs = new TreeMap<>();
+    due.forEach(one -> needs.merge(one.terms().currency(), till.left(one), Collector::sum));
+    boolean isAsking = true;
+    for (var owed : needs.entrySet()) {
+      Asset voucher = Vouchers.of(owed.getKey());
+      long held = till.income().balance(voucher);
+      long need = Math.min(held, owed.getValue() - till.income().balance(owed.getKey()));
+      if (need > 0
+          && asking.values().stream().noneMatch(one -> one.ticket().leg().asset().equals(voucher))) {
+        isAsking &=
+            context.nowMillis() >= sellsFromMillis
+                && context.aftermath().unbooked(voucher) == 0
+                && sell(new Leg(voucher, new Amount(amountToSell(need, held))), owed.getKey());
+      }
+    }
+    return isAsking;
+  }
+
+  private static long sum(long first, long second) {
+    return first + second < 0 ? Long.MAX_VALUE : first + second;
+  }
+
+  /**
+   * Both roots see this amount. It is the roundest that covers the need, so cash that the
+   * institution keeps in {@code income} blurs it. Failing that, round lots go apart from the rest.
+   */
+  static long amountToSell(long need, long held) {
+    long amount = held;
+    for (long step = 10; step <= held && held - held % step >= need; step *= 10) {
+      amount = held - held % step;
+      if (step > Long.MAX_VALUE / 10) {
+        break;
+      }
+    }
+    return amount > LOT ? amount - amount % LOT : amount;
+  }
+
+  private boolean sell(Leg vouchers, Asset currency) {
+    ByteWriter subject =
+        new ByteWriter()
+            .writeString("sale")
+            .writeLong(sales)
+            .writeLong(context.loss().epoch())
+            .writeLong(context.nowMillis());
+    context.config().name().write(subject);
+    Order.Settle order =
+        new Order.Settle(
+            Side.DELIVER,
+            Split.of(vouchers.asset(), vouchers.amount(), till.incomePath()),
+            Split.of(currency, vouchers.amount(), till.incomePath()),
+            deadline(),
+            Scope.NETWORK,
+            0,
+            null);
+    Secret secret = context.seals().derive(subject, context.hasher());
+    boolean hasStarted = ask("sale-" + (sales + 1), order, secret, vouchers);
+    sales += hasStarted ? 1 : 0;
+    return hasStarted;
+  }
+
+  /** At a fund. False if a transfer is needed, and cannot start yet. */
+  private boolean collect(List<Distribution> due) {
+    boolean isAsking = true;
+    for (Distribution one : due) {
+      Secret secret = one.secret;
+      if (secret != null && !asking.containsKey(context.hasher().hash(secret))) {
+        Amount amount = new Amount(one.terms().proceedsOf(one.toldPosition));
+        Split cash = Split.of(one.terms().currency(), amount, till.incomePath());
+        Order.Settle order =
+            new Order.Settle(Side.RECEIVE, null, cash, deadline(), Scope.internal(1), 0, null);
+        isAsking &=
+            !rebuild.suspense().holds(context.hasher().hash(secret))
+                && ask("receipt-" + ++others, order, secret, cash.leg());
+      }
+    }
+    return isAsking;
+  }
+
+  private Deadline deadline() {
+    return new Deadline(context.nowMillis() + ticketMillis() + context.headroom().extraMillis());
+  }
+
+  private long ticketMillis() {
+    return ATTEMPTS_A_TICKET * context.ladder().longestAttemptMillis() + context.ladder().descentMillis();
+  }
+
+  private boolean ask(String reference, Order.Settle order, Secret secret, Leg leg) {
+    HashLock hash = context.hasher().hash(secret);
+    boolean hasStarted = start(reference, order, secret, hash);
+    if (hasStarted) {
+      var ticket = new Message.Present(hash, leg, order.deadline());
+      asking.put(hash, new Asking(ticket, context.nowMillis(), FIRST_REPEAT_MILLIS));
+    }
+    return hasStarted;
+  }
+
+  private boolean start(String reference, Order.Settle order, @Nullable Secret secret, HashLock hash) {
+    ByteWriter subject = new ByteWriter().writeString("entropy");
+    hash.write(subject);
+    long entropy = context.seals().derive(subject, context.hasher()).word0();
+    return instructions.start(
+        new Command.Instruct(OwnInstructions.CLIENT, new Reference(reference), order, secret, entropy), hash);
+  }
+
+  /** At the paying ledger. It has no tag, so it locks nothing until the seller has. */
+  void buy(Message.Present ticket, Asset currency) {
+    Leg cash = new Leg(currency, ticket.leg().amount());
+    if (!isNew(ticket) || !book.hasRoomFor(ticket.leg())) {
+      return;
+    } else if (book.whyUnusable(PAYING_AGENT) != null
+        || book.get(PAYING_AGENT).available(currency) < cash.amount().units()) {
+      context.raise(Alarm.PAYING_AGENT_SHORT);
+      return;
+    }
+    Order.Settle order =
+        new Order.Settle(
+            Side.RECEIVE,
+            Split.of(ticket.leg().asset(), cash.amount(), PAYING_AGENT),
+            Split.of(currency, cash.amount(), PAYING_AGENT),
+            ticket.deadline(),
+            Scope.NETWORK,
+            0,
+            new Ticket(ticket.hash(), false, ticket.leg(), cash, ticket.deadline()));
+    var _ = start("purchase-" + ++others, order, null, ticket.hash());
+  }
+
+  /** Pays a fund that asks for just what it is owed, under the hash that it was given. */
+  void pay(LedgerName fund, Message.Present ticket, List<Distribution> due) {
+    for (Distribution one : due) {
+      if (one.fundsOwed.contains(fund)
+          && hashOf(one, fund).equals(ticket.hash())
+          && ticket.leg().asset().equals(one.terms().currency())
+          && ticket.leg().amount().units() == one.terms().proceedsOf(one.children.getOrDefault(fund, 0L))
+          && isNew(ticket)) {
+        Order.Settle order =
+            new Order.Settle(
+                Side.DELIVER,
+                null,
+                Split.of(ticket.leg().asset(), ticket.leg().amount(), till.incomePath()),
+                ticket.deadline(),
+                Scope.internal(0),
+                0,
+                new Ticket(ticket.hash(), true, null, ticket.leg(), ticket.deadline()));
+        var _ = start("payment-" + ++others, order, null, ticket.hash());
+      }
+    }
+  }
+
+  private boolean isNew(Message.Present ticket) {
+    long nowMillis = context.nowMillis();
+    return context.ladder().admits(nowMillis, ticket.deadline())
+        && ticket.deadline().epochMillis() - nowMillis <= ATTEMPTS_A_TICKET * ticketMillis()
+        && !instructions.isOpen(ticket.hash(), false)
+        && rebuild.suspense().legsUnder(ticket.hash()).isEmpty();
+  }
+
+  HashLock hashOf(Distribution one, LedgerName fund) {
+    return context.hasher().hash(notices.secretOf(one, fund));
+  }
+
+  /** Only {@code income} sells vouchers, and only the paying agent buys them. */
+  void noteInSuspense(HashLock hash) {
+    if (rebuild.suspense().legsUnder(hash).stream()
+        .anyMatch(leg -> leg.kind() == Kind.TRADE && Vouchers.isOne(leg.leg().asset()))) {
+      strays.add(hash);
+    }
+  }
+
+  /** Books the trades in vouchers that are in suspense. False while a debit waits for its funds. */
+  boolean placeStrays() {
+    for (HashLock hash : List.copyOf(strays)) {
+      if (place(hash, leg -> Vouchers.isOne(leg.leg().asset()) == leg.isDebit() ? till.incomePath() : PAYING_AGENT)) {
+        strays.remove(hash);
+      }
+    }
+    return strays.isEmpty();
+  }
+
+  /** Allocates what is in suspense under a hash, as an operator would. False if some is left. */
+  boolean place(HashLock hash, Function<Settlement, AccountPath> owner) {
+    boolean isPlaced = true;
+    for (Settlement leg : rebuild.suspense().legsUnder(hash)) {
+      if (rebuild.suspense().find(hash, leg.direction(), leg.leg()) != null) {
+        AccountPath account = owner.apply(leg);
+        var _ = book.open(account, Integer.MAX_VALUE); // Its opening may be lost too.
+        isPlaced &=
+            rebuild.clear(new Clearing.Allocate(hash, leg.leg().asset(), leg.direction(), account))
+                instanceof Result.Done;
+      }
+    }
+    return isPlaced;
+  }
+
+  void write(ByteWriter out) {
+    out.writeLong(sellsFromMillis).writeLong(sales).writeLong(others);
+    out.writeList(strays, HashLock::write)
+        .writeList(
+            asking.values(),
+            (one, _) -> {
+              MessageCodec.write(one.ticket(), out);
+              out.writeLong(one.nextMillis()).writeLong(one.gapMillis());
+            });
+  }
+
+  void restore(ByteReader in) {
+    sellsFromMillis = in.readLong();
+    sales = in.readLong();
+    others = in.readLong();
+    strays.addAll(in.readList(HashLock::read));
+    in.readList(_ -> new Asking((Message.Present) MessageCodec.read(in), in.readLong(), in.readLong()))
+        .forEach(one -> asking.put(one.ticket().hash(), one));
+  }
+}

@@ -1,0 +1,417 @@
+package org.tidewater.ledger.corporate;
+
+import static java.util.Objects.requireNonNull;
+import org.tidewater.ledger.book.Account;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.protocol.value.ActionStage;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.ledger.book.Cause;
+import java.util.Collection;
+import java.util.Comparator;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.command.CorporateAction;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.link.Links;
+import java.util.List;
+import java.util.Map;
+import org.tidewater.protocol.message.Message;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import org.tidewater.ledger.rebuild.Rebuild;
+import org.tidewater.ledger.context.RecordDates;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.section.Section;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import org.tidewater.ledger.table.Timers;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Vouchers;
+
+import org.tidewater.ledger.view.ActionView.Wait;
+
+/** Where the rest of the ledger meets its corporate actions. With none, each call is one test. */
+public final class CorporateActions implements RecordDates {
+  /** Reads ask the depository from this long before a payment time, in case this clock is slow. */
+  private static final long SYNC_LEAD_MILLIS = 60_000;
+
+  /** Nothing tells it when a rebuild's doubt ends, so it looks again this often. */
+  private static final long LOOK_MILLIS = 1_000;
+
+  private final Context context;
+  private final Book book;
+  private final Register register;
+  private final Notices notices;
+  private final Depository depository;
+  private final Till till;
+  private final Certainty certainty;
+  private final Payout payout;
+  private final Collector collector;
+  private final FundPayments fundPayments;
+  private final MarketClaims claims;
+  private final Corrections corrections;
+  private final ActionReader reader;
+  private long nextMillis = Timers.NEVER;
+
+  /** From when proceeds may be on their way here. */
+  private long syncFromMillis = Timers.NEVER;
+
+  
+
+  /** How many payouts waited for an operator at the last look. */
+  private long held;
+
+  /** {@code children} gives the links to those in the securities tree. */
+  public CorporateActions(
+      Context context,
+      Book book,
+      Links links,
+      Supplier<List<Link>> children,
+      Rebuild rebuild,
+      OwnInstructions instructions) {
+    this.context = context;
+    this.book = book;
+    register = new Register(context, book);
+    notices = new Notices(context, links, register, children);
+    depository = new Depository(context, book, register, notices);
+    till = new Till(context, book);
+    certainty = new Certainty(context, book, rebuild, notices, till);
+    payout = new Payout(context, book, register, notices, till, certainty);
+    collector = new Collector(context, book, rebuild, notices, till, instructions);
+    fundPayments = new FundPayments(context, book, rebuild, register, notices, till, collector);
+    claims = new MarketClaims(context, register, instructions);
+    corrections = new Corrections(book, register, payout);
+    reader = new ActionReader(context, book, register, notices, depository, payout, till);
+    rebuild.suspense().whenOneComes(this::noteInSuspense);
+  }
+
+  public ActionReader reader() {
+    return reader;
+  }
+
+  /** The answer to a request that would change nothing, or null. */
+  public @Nullable Result judge(CorporateAction request) {
+    boolean isAnyones =
+        request instanceof CorporateAction.Correct || request instanceof CorporateAction.Confirm;
+    if (!isAnyones && context.config().role() != Role.DEPOSITORY) {
+      return new Result.Refused(Refusal.NOT_THE_DEPOSITORY, Field.NONE);
+    }
+    Distribution one = register.find(request.id());
+    return switch (request) {
+      case CorporateAction.Announce announce -> depository.judge(announce);
+      case CorporateAction _ when one == null -> new Result.Refused(Refusal.UNKNOWN_ACTION, Field.ACTION);
+      case CorporateAction.Withdraw _ -> depository.judgeWithdrawal(requireNonNull(one));
+      case CorporateAction.Pay pay -> depository.judgePayment(requireNonNull(one), pay.total());
+      case CorporateAction.Correct correct -> corrections.judge(requireNonNull(one), correct);
+      case CorporateAction.Confirm confirm -> corrections.judge(requireNonNull(one), confirm);
+    };
+  }
+
+  public Result apply(CorporateAction request) {
+    Result answer = judge(request);
+    if (answer != null) {
+      return answer;
+    }
+    Supplier<Distribution> one = () -> requireNonNull(register.find(request.id()));
+    switch (request) {
+      case CorporateAction.Announce announce -> take(depository.announcement(announce), true);
+      case CorporateAction.Withdraw _ -> take(depository.next(one.get(), ActionStage.WITHDRAWN), true);
+      case CorporateAction.Pay _ -> one.get().isApproved = true;
+      case CorporateAction.Correct correct -> corrections.correct(one.get(), correct);
+      case CorporateAction.Confirm _ -> corrections.confirm(one.get());
+    }
+    review();
+    return Result.DONE;
+  }
+
+  private void take(Message.Notice notice, boolean tells) {
+    till.open();
+    Distribution known = register.find(notice.terms().id());
+    boolean wasRecorded = known != null && !known.hasEnded() && known.stage() != ActionStage.ANNOUNCED;
+    Distribution one = notices.take(notice, tells);
+    if (one != null) {
+      if (context.config().role().isRoot()) {
+        depository.took(one);
+      }
+      if (!wasRecorded && !one.hasEnded()) {
+        certainty.reviewLoss(one);
+      }
+      wake();
+    }
+  }
+
+  public void receive(Link sender, Message.OfActions message) {
+    boolean isFromParent = sender.equals(notices.parent());
+    if (!isFromParent && !notices.children().contains(sender)) {
+      context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
+      return;
+    }
+    switch (message) {
+      case Message.Notice notice -> hear(sender.neighbour(), notice, true);
+      case Message.Proceeds proceeds when isFromParent -> {
+        payout.receive(proceeds);
+        wake();
+      }
+      case Message.Proceeds _ -> context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
+      case Message.Present ticket -> present(sender, ticket, isFromParent);
+    }
+  }
+
+  /** From a link or from testimony. {@code tells} is false while this ledger is being rebuilt. */
+  public void hear(LedgerName from, Message.Notice notice, boolean tells) {
+    Link parent = notices.parent();
+    if (parent == null ? depository.isOwn(notice) : parent.neighbour().equals(from)) {
+      take(notice, tells);
+    } else if (parent != null) {
+      notices.noteShown(from, notice);
+      wake();
+    } else {
+      context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
+    }
+  }
+
+  /** A ticket binds nobody and is repeated, so one that cannot go on is dropped. */
+  private void present(Link sender, Message.Present ticket, boolean isFromParent) {
+    Asset currency = Vouchers.currencyOf(ticket.leg().asset());
+    if (context.config().role() == Role.INSTITUTION) {
+      if (!isFromParent) {
+        collector.pay(sender.neighbour(), ticket, register.open());
+      } else if (currency != null && !context.config().isFund()) {
+        collector.buy(ticket, currency);
+      }
+    } else if (!isFromParent
+        && currency != null
+        && book.omnibusOf(sender.neighbour()).balance(ticket.leg().asset()) >= ticket.leg().amount().units()) {
+      Link next = context.config().role().isRoot() ? depository.payerOf(currency) : notices.parent();
+      if (next != null && notices.carries(next) && !next.isCongested(context.limits())) {
+        next.send(ticket);
+      }
+    }
+  }
+
+  /** What it can tell a neighbour that is being rebuilt. Only the depository needs hearsay. */
+  public List<Message.Notice> testify(Link asker, boolean rootIsLost) {
+    boolean isParent = asker.equals(notices.parent());
+    if (!isParent && !notices.children().contains(asker)) {
+      return List.of();
+    }
+    return Stream.concat(
+            register.all().values().stream().map(one -> one.notice),
+            isParent && rootIsLost ? notices.shown() : Stream.empty())
+        .toList();
+  }
+
+  /** That neighbour has said what it speaks. */
+  public void heardLevelOf(Link link) {
+    if (till.isOpen() && notices.children().contains(link)) {
+      notices.catchUp(link);
+      wake();
+    }
+  }
+
+  /** That link has lost messages, and carries work again. */
+  public void reopened(Link link) {
+    notices.forget(link.neighbour());
+    if (till.isOpen()) {
+      wake();
+    }
+  }
+
+  /** The books have gone back, and are about to serve. */
+  public void noteLoss() {
+    for (Distribution one : register.open()) {
+      certainty.reviewLoss(one);
+      one.isRedone |= context.loss().isRebuilt() && one.stage() == ActionStage.DUE;
+      wake();
+    }
+  }
+
+  private void noteInSuspense(HashLock hash) {
+    if (till.isOpen() && context.config().role() == Role.INSTITUTION) {
+      collector.noteInSuspense(hash);
+      wake();
+    }
+  }
+
+  /** Follows every posting, in the command that makes it. */
+  public void posted(Account account, Asset asset, long amount, long balance, Cause cause) {
+    if (asset.tree() == Tree.SECURITIES && !Vouchers.isOne(asset)) {
+      register.noteTimeOf(cause);
+      Collection<Distribution> its = register.on(asset);
+      if (its != null) {
+        follow(its, account, amount, balance, cause);
+      }
+    } else if (till.isIncome(account)) {
+      postedToIncome(asset, amount, cause);
+    }
+  }
+
+  private void follow(Collection<Distribution> its, Account account, long amount, long balance, Cause cause) {
+    for (Distribution one : its) {
+      boolean isAfter = register.isAfterRecord(one, cause);
+      register.change(one, () -> one.positions().posted(account, amount, balance, isAfter));
+      claims.posted(one, account, amount, cause, isAfter);
+    }
+  }
+
+  private void postedToIncome(Asset asset, long amount, Cause cause) {
+    Cause.Proof proof = cause.proof();
+    if (asset.tree() == Tree.SECURITIES) {
+      collector.gather();
+    } else if (cause.kind() == Cause.Kind.TRANSFER && proof != null) {
+      fundPayments.posted(proof, amount);
+    }
+    wake();
+  }
+
+  @Override
+  public boolean admits(Asset security, long cutoffMillis) {
+    return register.admits(security, cutoffMillis);
+  }
+
+  @Override
+  public void closedUpTo(long watermarkMillis) {
+    if (depository.hasRecordUpTo(watermarkMillis)) {
+      depository.recordUpTo(watermarkMillis).forEach(notice -> take(notice, true));
+    }
+  }
+
+  @Override
+  public boolean isIncome(AccountPath account) {
+    return till.isIncome(account);
+  }
+
+  private void wake() {
+    nextMillis = Math.min(nextMillis, context.nowMillis());
+  }
+
+  public long nextTimerMillis() {
+    return nextMillis;
+  }
+
+  public void runTimers() {
+    if (nextMillis <= context.nowMillis()) {
+      review();
+    }
+  }
+
+  /** Does all that can be done, from the state alone, so it does not matter what has woken it. */
+  private void review() {
+    long nowMillis = context.nowMillis();
+    register.tidy();
+    notices.children().forEach(notices::catchUp);
+    boolean looksAgain = !notices.passShownUp();
+    long dueMillis = Math.min(register.nextTimerMillis(), awaitPayments());
+    if (context.config().role() == Role.INSTITUTION && till.isOpen()) {
+      looksAgain |= !collector.placeStrays();
+      looksAgain |= !fundPayments.placeStrays(register.open());
+      dueMillis = Math.min(dueMillis, collector.run(due()));
+    }
+    dueMillis = Math.min(dueMillis, payout.run(due()));
+    held = 0;
+    for (Distribution one : due()) {
+      Wait wait = payout.whyWaiting(one);
+      held += wait != null && wait.needsOperator() ? 1 : 0;
+      looksAgain |= wait != null && wait != Wait.CASH;
+    }
+    nextMillis = Math.min(dueMillis, looksAgain ? nowMillis + LOOK_MILLIS : Timers.NEVER);
+    nextMillis = Math.min(nextMillis, register.nextTimerMillis());
+  }
+
+  /** Those whose proceeds this ledger has yet to pay out, the earliest first. */
+  private List<Distribution> due() {
+    return register.open().stream()
+        .filter(payout::hasProceeds)
+        .sorted(Comparator.comparingLong(one -> one.terms().paymentMillis()))
+        .toList();
+  }
+
+  /** The depository pays those whose time has come. Returns the next time that matters. */
+  private long awaitPayments() {
+    long nowMillis = context.nowMillis();
+    long dueMillis = Timers.NEVER;
+    syncFromMillis = Timers.NEVER;
+    for (Distribution one : register.open()) {
+      long paymentMillis = one.terms().paymentMillis();
+      if (one.isApproved && one.stage() == ActionStage.RECORDED) {
+        if (paymentMillis <= nowMillis) {
+          take(depository.next(one, ActionStage.DUE), true);
+        } else {
+          dueMillis = Math.min(dueMillis, paymentMillis);
+        }
+      } else if (!payout.hasProceeds(one) && notices.parent() != null && !context.config().isFund()) {
+        syncFromMillis = Math.min(syncFromMillis, paymentMillis - SYNC_LEAD_MILLIS);
+      }
+    }
+    return syncFromMillis > nowMillis ? Math.min(dueMillis, syncFromMillis) : dueMillis;
+  }
+
+  /** Rule 11: proceeds come with no record open, so a read asks for them while they may be due. */
+  public @Nullable LedgerName syncTarget(Tree tree) {
+    Link parent = tree == Tree.SECURITIES && context.nowMillis() >= syncFromMillis ? notices.parent() : null;
+    return parent == null ? null : parent.neighbour();
+  }
+
+  /** Whether these balances may lack vouchers that lost books had, and that a neighbour shows. */
+  public boolean mayLackVouchers(@Nullable AccountPath account, Predicate<Asset> assets) {
+    if (context.loss().epoch() == 0 || context.config().isFund()) {
+      return false;
+    }
+    boolean isOmnibus = account != null && account.isOmnibus();
+    return register.open().stream()
+        .anyMatch(
+            one ->
+                one.isRedone
+                    && assets.test(Vouchers.of(one.terms().currency()))
+                    && (account != null && isOmnibus
+                        ? context.config().role() != Role.INSTITUTION && !one.hasPaid(account.child())
+                        : !payout.hasProceeds(one)
+                            && (account == null || account.contains(till.incomePath()))));
+  }
+
+  /** It follows from this state, so clearing alarms does not end it. */
+  public Map<Alarm, Long> standingAlarms() {
+    return held == 0 ? Map.of() : Map.of(Alarm.PAYOUT_HELD, held);
+  }
+
+  public long heapBytes() {
+    return register.heapBytes() + notices.heapBytes();
+  }
+
+  /** It follows the book and the suspense. */
+  public Section section() {
+    return new Section(
+        "corporate-actions",
+        () -> Frozen.inOrder(register.freeze(), Frozen.copyOf(this::write)),
+        this::restore);
+  }
+
+  private void write(ByteWriter out) {
+    notices.write(out.writeLong(nextMillis).writeLong(syncFromMillis).writeLong(held));
+    depository.write(out);
+    till.write(out);
+    payout.write(out);
+    collector.write(out);
+  }
+
+  private void restore(ByteReader in) {
+    register.restore(in);
+    nextMillis = in.readLong();
+    syncFromMillis = in.readLong();
+    held = in.readLong();
+    notices.restore(in);
+    depository.restore(in);
+    till.restore(in);
+    payout.restore(in);
+    collector.restore(in);
+  }
+}

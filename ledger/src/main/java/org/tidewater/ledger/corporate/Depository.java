@@ -1,0 +1,197 @@
+package org.tidewater.ledger.corporate;
+
+import org.tidewater.protocol.value.ActionStage;
+import org.tidewater.protocol.value.ActionTerms;
+import java.util.ArrayList;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.command.CorporateAction;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.protocol.value.Hasher;
+import org.tidewater.ledger.seal.HolderCode;
+import org.tidewater.ledger.rulebook.Instrument;
+import org.tidewater.ledger.link.Link;
+import java.util.List;
+import java.util.Map;
+import org.tidewater.protocol.message.Message;
+import org.jspecify.annotations.Nullable;
+import java.util.OptionalInt;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.table.Timers;
+import java.util.TreeMap;
+import org.tidewater.protocol.value.Vouchers;
+
+/** The depository's part: it announces, records and pays, and seals each notice of that. */
+final class Depository {
+  /** The child that buys a currency's vouchers, as the action that fell due last has named it. */
+  private record Payer(int code, long paymentMillis) {}
+
+  private final Context context;
+  private final Book book;
+  private final Register register;
+  private final Notices notices;
+  private final Map<Asset, Payer> payers = new TreeMap<>();
+
+  /** The first record time that is still to be reached. */
+  private long nextRecordMillis = Timers.NEVER;
+
+  Depository(Context context, Book book, Register register, Notices notices) {
+    this.context = context;
+    this.book = book;
+    this.register = register;
+    this.notices = notices;
+  }
+
+  /** Null if it is new and sound. */
+  @Nullable Result judge(CorporateAction.Announce request) {
+    ActionTerms terms = request.terms();
+    Distribution known = register.find(terms.id());
+    if (known != null) {
+      Link payer = payerOf(known);
+      return known.terms().equals(terms)
+              && payer != null
+              && payer.neighbour().equals(request.payingLedger())
+          ? Result.DONE
+          : new Result.Refused(Refusal.ACTION_CONFLICT, Field.ACTION);
+    }
+    Instrument listed = context.rulebook().instruments().find(terms.security());
+    if (listed != null && !listed.asset().equals(terms.security())) {
+      return new Result.Refused(Refusal.JUST_LISTED, Field.NONE);
+    } else if (listed == null && book.total(terms.security()) == 0) {
+      return new Result.Refused(Refusal.UNKNOWN_INSTRUMENT, Field.ISIN);
+    } else if (terms.recordMillis() <= context.nowMillis() + context.ladder().furthestCutoffMillis()) {
+      // An attempt with a later cut-off may have settled already.
+      return new Result.Refused(Refusal.RECORD_TIME_TOO_NEAR, Field.RECORD_TIME);
+    } else if (notices.children().stream()
+        .noneMatch(child -> child.neighbour().equals(request.payingLedger()))) {
+      return new Result.Refused(Refusal.NOT_A_CHILD, Field.PAYING_LEDGER);
+    } else if (!context.seals().hasKey()) {
+      return new Result.Refused(Refusal.OVERLOADED, Field.NONE);
+    }
+    return register.all().size() < Register.LIMIT
+        ? null
+        : new Result.Refused(Refusal.TOO_MANY_ACTIONS, Field.NONE);
+  }
+
+  @Nullable Result judgeWithdrawal(Distribution one) {
+    return switch (one.stage()) {
+      case ANNOUNCED, RECORDED -> null;
+      case WITHDRAWN -> Result.DONE;
+      case DUE -> new Result.Refused(Refusal.ACTION_PAID, Field.ACTION);
+    };
+  }
+
+  @Nullable Result judgePayment(Distribution one, long total) {
+    if (one.stage() == ActionStage.WITHDRAWN) {
+      return new Result.Refused(Refusal.ACTION_WITHDRAWN, Field.ACTION);
+    } else if (one.stage() == ActionStage.ANNOUNCED) {
+      return new Result.Refused(Refusal.NOT_RECORDED, Field.ACTION);
+    } else if (!one.hasEnded() && context.aftermath().unbooked(one.terms().security()) != 0) {
+      return new Result.Refused(Refusal.IN_SUSPENSE, Field.NONE);
+    }
+    long owed = one.hasEnded() ? one.paid : one.terms().proceedsOf(one.positions().sum());
+    if (total != owed) {
+      return new Result.Refused(Refusal.WRONG_TOTAL, Field.TOTAL);
+    } else if (one.isApproved || one.stage() == ActionStage.DUE) {
+      return Result.DONE;
+    }
+    return total < Long.MAX_VALUE - book.total(Vouchers.of(one.terms().currency()))
+        ? null
+        : new Result.Refused(Refusal.TOO_LARGE, Field.TOTAL);
+  }
+
+  Message.Notice announcement(CorporateAction.Announce request) {
+    return sealed(request.terms(), ActionStage.ANNOUNCED, HolderCode.of(request.payingLedger()));
+  }
+
+  Message.Notice next(Distribution one, ActionStage stage) {
+    return sealed(one.terms(), stage, payerIn(one.notice).orElseThrow());
+  }
+
+  /** Books that have lost the action take it back by this seal, and the paying ledger with it. */
+  private Message.Notice sealed(ActionTerms terms, ActionStage stage, int payer) {
+    return new Message.Notice(
+        terms, stage, context.seals().seal(subjectOf(terms, stage), payer, context.hasher()));
+  }
+
+  boolean isOwn(Message.Notice notice) {
+    return payerIn(notice).isPresent();
+  }
+
+  private OptionalInt payerIn(Message.Notice notice) {
+    return context.seals().open(notice.seal(), subjectOf(notice.terms(), notice.stage()), new Hasher());
+  }
+
+  private static ByteWriter subjectOf(ActionTerms terms, ActionStage stage) {
+    ByteWriter subject = new ByteWriter().writeString("notice").writeEnum(stage);
+    terms.write(subject);
+    return subject;
+  }
+
+  /** Follows every notice that the depository has taken. */
+  void took(Distribution one) {
+    ActionTerms terms = one.terms();
+    if (one.stage() == ActionStage.ANNOUNCED) {
+      nextRecordMillis = Math.min(nextRecordMillis, terms.recordMillis());
+    } else if (one.stage() == ActionStage.DUE) {
+      payers.merge(
+          terms.currency(),
+          new Payer(payerIn(one.notice).orElseThrow(), terms.paymentMillis()),
+          (known, next) -> known.paymentMillis() > next.paymentMillis() ? known : next);
+    }
+  }
+
+  boolean hasRecordUpTo(long watermarkMillis) {
+    return watermarkMillis >= nextRecordMillis;
+  }
+
+  /** The notices of those whose record time the cash root has reached. */
+  List<Message.Notice> recordUpTo(long watermarkMillis) {
+    List<Message.Notice> recorded = new ArrayList<>();
+    nextRecordMillis = Timers.NEVER;
+    for (Distribution one : register.open()) {
+      if (one.stage() == ActionStage.ANNOUNCED && one.terms().recordMillis() <= watermarkMillis) {
+        recorded.add(next(one, ActionStage.RECORDED));
+      } else if (one.stage() == ActionStage.ANNOUNCED) {
+        nextRecordMillis = Math.min(nextRecordMillis, one.terms().recordMillis());
+      }
+    }
+    return recorded;
+  }
+
+  @Nullable Link payerOf(Distribution one) {
+    return childWith(payerIn(one.notice).orElseThrow());
+  }
+
+  @Nullable Link payerOf(Asset currency) {
+    Payer payer = payers.get(currency);
+    return payer == null ? null : childWith(payer.code());
+  }
+
+  private @Nullable Link childWith(int code) {
+    return notices.children().stream()
+        .filter(child -> HolderCode.of(child.neighbour()) == code)
+        .findFirst()
+        .orElse(null);
+  }
+
+  void write(ByteWriter out) {
+    out.writeLong(nextRecordMillis).writeInt(payers.size());
+    payers.forEach(
+        (currency, payer) -> {
+          currency.write(out);
+          out.writeInt(payer.code()).writeLong(payer.paymentMillis());
+        });
+  }
+
+  void restore(ByteReader in) {
+    nextRecordMillis = in.readLong();
+    for (int left = in.readCount(); left > 0; left--) {
+      payers.put(Asset.read(in), new Payer(in.readInt(), in.readLong()));
+    }
+  }
+}

@@ -1,0 +1,222 @@
+package org.tidewater.ledger.corporate;
+
+import static java.util.Objects.requireNonNull;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.book.Accounts;
+import org.tidewater.protocol.value.ActionId;
+import org.tidewater.protocol.value.ActionStage;
+import org.tidewater.protocol.value.ActionTerms;
+import org.tidewater.ledger.view.ActionView;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.protocol.value.LedgerName;
+import java.util.List;
+import java.util.Map;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.MessageCodec;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.table.Salt;
+import org.tidewater.protocol.value.Secret;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** One corporate action, and how far this ledger has got with it. */
+final class Distribution {
+  static final long UNTOLD = -1;
+  private static final int OWN_BYTES = 1_024;
+  private static final int CHILD_BYTES = 96;
+  private static final int CLAIM_BYTES = 512;
+
+  /** What these books cannot know of the positions. A later constant says more. */
+  enum Doubt {
+    NONE,
+    /** Moves may lie on the wrong side of the record time, or be lost. */
+    MOVES,
+    /** So may settlements, since they were booked before the announcement was heard. */
+    SETTLEMENTS
+  }
+
+  /** The walk over this ledger's own accounts. */
+  enum Pass {
+    TO_COME,
+    UNDER_WAY,
+    DONE
+  }
+
+  /** Its id, as postings name it. */
+  final Reference reference;
+
+  Message.Notice notice;
+
+  /** Null once it is withdrawn, or has long been paid. */
+  @Nullable Positions positions;
+
+  /** This ledger's position, as its parent has given it with the proceeds. */
+  long toldPosition = UNTOLD;
+
+  /** At a fund, that of the transfer which brings its cash, until that has come. */
+  @Nullable Secret secret;
+
+  /** At the depository: whether its operator has said to pay. */
+  boolean isApproved;
+
+  /** Whether {@code income} holds what is left to pay. */
+  boolean isFunded;
+
+  /** Whether a rebuild may have lost proceeds that a neighbour has booked. */
+  boolean isRedone;
+
+  Doubt doubt = Doubt.NONE;
+  boolean isConfirmed;
+  Revision revision = Revision.FIRST;
+  Pass pass = Pass.TO_COME;
+
+  /** How much has gone to children, accounts and fractions. */
+  long paid;
+
+  /** The position by which each child has been told its proceeds. */
+  final NavigableMap<LedgerName, Long> children = new TreeMap<>();
+
+  /** The funds among those whose cash has yet to go. */
+  final NavigableSet<LedgerName> fundsOwed = new TreeSet<>();
+
+  /** When it was paid in full or withdrawn, or 0. */
+  long endedMillis;
+
+  /** By client, reference and account. */
+  final NavigableMap<String, ActionView.MarketClaim> claims = new TreeMap<>();
+
+  Distribution(Message.Notice notice) {
+    this.notice = notice;
+    this.reference = new Reference(notice.terms().id().toString());
+  }
+
+  ActionTerms terms() {
+    return notice.terms();
+  }
+
+  ActionId id() {
+    return terms().id();
+  }
+
+  ActionStage stage() {
+    return notice.stage();
+  }
+
+  boolean hasEnded() {
+    return endedMillis != 0;
+  }
+
+  Positions positions() {
+    return requireNonNull(positions, "its positions are no longer kept");
+  }
+
+  boolean hasPaid(LedgerName child) {
+    return children.containsKey(child) && !fundsOwed.contains(child);
+  }
+
+  /** A confirmation from before it no longer counts. */
+  void doubt(Doubt more) {
+    if (more != Doubt.NONE && pass == Pass.TO_COME) {
+      doubt = more.compareTo(doubt) > 0 ? more : doubt;
+      isConfirmed = false;
+      revision = revision.next();
+    }
+  }
+
+  static String keyOf(ClientId client, Reference reference) {
+    return client + "\n" + reference + "\n";
+  }
+
+  void add(ActionView.MarketClaim claim) {
+    claims.put(keyOf(claim.client(), claim.reference()) + claim.account(), claim);
+  }
+
+  /** Not with its positions or its claims, which are counted as they grow. */
+  long ownBytes() {
+    return OWN_BYTES + (long) CHILD_BYTES * children.size();
+  }
+
+  long growingBytes() {
+    return (positions == null ? 0 : positions.heapBytes()) + (long) CLAIM_BYTES * claims.size();
+  }
+
+  Frozen freeze(Accounts names) {
+    // Neither changes once it has ended, but for a claim that is added.
+    Map<LedgerName, Long> told = hasEnded() && stage() == ActionStage.DUE ? children : new TreeMap<>(children);
+    List<ActionView.MarketClaim> claimed = List.copyOf(claims.values());
+    return Frozen.inOrder(
+        Frozen.copyOf(this::writeProgress),
+        out -> out.writeList(told.entrySet(), (one, _) -> one.getKey().write(out.writeLong(one.getValue()))),
+        out -> out.writeList(claimed, Distribution::writeClaim),
+        positions == null ? _ -> {} : positions.freeze(names));
+  }
+
+  private void writeProgress(ByteWriter out) {
+    MessageCodec.write(notice, out);
+    out.writeLong(toldPosition)
+        .writeNullable(secret, Secret::write)
+        .writeBoolean(isApproved)
+        .writeBoolean(isFunded)
+        .writeBoolean(isRedone)
+        .writeEnum(doubt)
+        .writeBoolean(isConfirmed)
+        .writeLong(revision.number())
+        .writeEnum(pass)
+        .writeLong(paid)
+        .writeList(fundsOwed, LedgerName::write)
+        .writeLong(endedMillis)
+        .writeBoolean(positions != null);
+  }
+
+  private static void writeClaim(ActionView.MarketClaim claim, ByteWriter out) {
+    claim.client().write(out);
+    claim.reference().write(out);
+    claim.account().write(out);
+    out.writeLong(claim.quantity()).writeLong(claim.amount()).writeBoolean(claim.owes());
+  }
+
+  static Distribution read(ByteReader in, Book book, Salt salt) {
+    Distribution one = new Distribution((Message.Notice) MessageCodec.read(in));
+    one.toldPosition = in.readLong();
+    one.secret = in.readNullable(Secret::read);
+    one.isApproved = in.readBoolean();
+    one.isFunded = in.readBoolean();
+    one.isRedone = in.readBoolean();
+    one.doubt = in.readEnum(Doubt.values());
+    one.isConfirmed = in.readBoolean();
+    one.revision = Revision.read(in);
+    one.pass = in.readEnum(Pass.values());
+    one.paid = in.readLong();
+    one.fundsOwed.addAll(in.readList(LedgerName::read));
+    one.endedMillis = in.readLong();
+    boolean hasPositions = in.readBoolean();
+    for (int left = in.readCount(); left > 0; left--) {
+      long position = in.readLong();
+      one.children.put(LedgerName.read(in), position);
+    }
+    for (int left = in.readCount(); left > 0; left--) {
+      one.add(
+          new ActionView.MarketClaim(
+              one.id(),
+              ClientId.read(in),
+              Reference.read(in),
+              AccountPath.read(in),
+              in.readLong(),
+              in.readLong(),
+              in.readBoolean()));
+    }
+    if (hasPositions) {
+      one.positions = new Positions(book, one.terms().security(), salt);
+      one.positions.restore(in);
+    }
+    return one;
+  }
+}

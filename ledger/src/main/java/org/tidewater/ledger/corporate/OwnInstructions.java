@@ -1,0 +1,24 @@
+package org.tidewater.ledger.corporate;
+
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.protocol.value.HashLock;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+
+/** The trades and transfers that a ledger instructs by itself, and what it asks about its desks'. */
+public interface OwnInstructions {
+  ClientId CLIENT = new ClientId("corporate-actions");
+
+  /** False, with nothing changed, while the ledger takes no new work. */
+  boolean start(Command.Instruct request, HashLock hash);
+
+  /** Whether one of them plays that part under this hash, and has no outcome yet. */
+  boolean isOpen(HashLock hash, boolean holdsSecret);
+
+  /** A desk's instruction that is being booked, with its order in brief. */
+  record Trade(Order.Settle order, long instructedMillis) {}
+
+  @Nullable Trade find(ClientId client, Reference reference);
+}

@@ -1,0 +1,280 @@
+package org.tidewater.ledger.corporate;
+
+import org.tidewater.ledger.book.Account;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.protocol.value.ActionStage;
+import org.tidewater.ledger.view.Alarm;
+import java.util.ArrayList;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.ledger.link.Link;
+import java.util.List;
+import java.util.Map;
+import org.tidewater.protocol.message.Message;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.table.Timers;
+import java.util.TreeMap;
+import org.tidewater.protocol.value.Vouchers;
+
+import org.tidewater.ledger.view.ActionView.Wait;
+
+/** Pays each child its share at once, and this ledger's own accounts in a paced pass. */
+final class Payout {
+  /** Each is one action's share for one account or child. */
+  static final int STEPS_AT_ONCE = 2_000;
+
+  static final long STEP_MILLIS = 10;
+
+  private final Context context;
+  private final Book book;
+  private final Register register;
+  private final Notices notices;
+  private final Till till;
+  private final Certainty certainty;
+
+  /** The last account that the pass has paid. */
+  private @Nullable AccountPath cursor;
+
+  private long nextStepMillis;
+
+  /** What is left of this turn's steps. */
+  private int steps;
+
+  Payout(
+      Context context, Book book, Register register, Notices notices, Till till, Certainty certainty) {
+    this.context = context;
+    this.book = book;
+    this.register = register;
+    this.notices = notices;
+    this.till = till;
+    this.certainty = certainty;
+  }
+
+  /** Rule 12 for a corporate action: the same word again changes nothing, and another is an alarm. */
+  void receive(Message.Proceeds proceeds) {
+    Distribution one = register.find(proceeds.action());
+    long position = proceeds.position().units();
+    if (one == null) {
+      return; // It has been paid and forgotten.
+    } else if (one.stage() != ActionStage.DUE) {
+      context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
+      return;
+    } else if (one.toldPosition != Distribution.UNTOLD && one.secret == null) {
+      if (one.toldPosition != position) {
+        context.raise(Alarm.PROCEEDS_DIFFER);
+      }
+      return;
+    }
+    long units = one.terms().proceedsOf(position);
+    Asset voucher = Vouchers.of(one.terms().currency());
+    if (context.config().isFund()) {
+      one.secret = units == 0 ? null : proceeds.secret();
+    } else if (units >= Long.MAX_VALUE - book.total(voucher)) {
+      context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
+      return;
+    } else {
+      till.credit(
+          till.income(), voucher, units, Till.causeOf(one, till.incomePath(), context.messagePosition(), 0));
+    }
+    one.toldPosition = position;
+  }
+
+  /** Whether the proceeds are this ledger's to pay out, be they vouchers or cash on its way. */
+  boolean hasProceeds(Distribution one) {
+    return one.stage() == ActionStage.DUE
+        && (context.config().role().isRoot() || one.toldPosition != Distribution.UNTOLD);
+  }
+
+  /** Pays what it can. Returns when it could next do more, if nothing else were to happen. */
+  long run(List<Distribution> due) {
+    long nowMillis = context.nowMillis();
+    if (due.isEmpty() || nowMillis < nextStepMillis) {
+      return due.isEmpty() ? Timers.NEVER : nextStepMillis;
+    }
+    steps = STEPS_AT_ONCE;
+    long nextMillis = Timers.NEVER;
+    setCashAside(due);
+    List<Link> children = notices.children();
+    boolean passIsIdle = due.stream().noneMatch(one -> one.pass == Distribution.Pass.UNDER_WAY);
+    for (Distribution one : due) {
+      if (isInstitution() && nowMillis <= one.terms().recordMillis()) {
+        // By this ledger's slow clock, an internal attempt from before then may still be open.
+        nextMillis = Math.min(nextMillis, one.terms().recordMillis() + 1);
+      } else if (one.isFunded && steps > 0) {
+        children.forEach(child -> pay(one, child));
+        if (one.pass == Distribution.Pass.TO_COME) {
+          beginPass(one, passIsIdle);
+        }
+      }
+    }
+    boolean walks = walk(due.stream().filter(one -> one.pass == Distribution.Pass.UNDER_WAY).toList());
+    due.forEach(one -> endIfPaid(one, children));
+    if (walks || steps <= 0) {
+      nextStepMillis = nowMillis + STEP_MILLIS;
+      return nextStepMillis;
+    }
+    return nextMillis;
+  }
+
+  /** An action is paid out only once {@code income} holds all of it, beside those before it. */
+  private void setCashAside(List<Distribution> due) {
+    Map<Asset, Long> spare = new TreeMap<>();
+    for (Distribution one : due) {
+      spare.putIfAbsent(one.terms().currency(), till.income().balance(one.terms().currency()));
+      if (one.isFunded) {
+        spare.merge(one.terms().currency(), -till.left(one), Long::sum);
+      }
+    }
+    for (Distribution one : due) {
+      Asset currency = one.terms().currency();
+      if (!one.isFunded
+          && one.secret == null
+          && (!isInstitution() || till.left(one) <= Math.max(0, spare.getOrDefault(currency, 0L)))) {
+        one.isFunded = true;
+        spare.merge(currency, -till.left(one), Long::sum);
+      }
+    }
+  }
+
+  /** A ledger that held nothing has nothing to be unsure of. */
+  private boolean heldNothing(Distribution one) {
+    return one.toldPosition == 0;
+  }
+
+  private void pay(Distribution one, Link child) {
+    LedgerName name = child.neighbour();
+    if (one.children.containsKey(name)
+        || (!heldNothing(one) && certainty.ofChild(one, child) != null)) {
+      return;
+    }
+    Account omnibus = book.omnibusOf(name);
+    long position = heldNothing(one) ? 0 : one.positions().of(omnibus);
+    long units = one.terms().proceedsOf(position);
+    Asset asset = till.paidIn(one);
+    if (units > 0 && isInstitution()) {
+      one.fundsOwed.add(name);
+    } else if (units > till.available(asset)) {
+      return;
+    } else if (units > 0) {
+      till.takeOut(one, asset, units);
+      till.credit(omnibus, asset, units, Till.causeOf(one, omnibus.path(), 0, child.sent() + 1));
+      omnibus.markPosted(asset, child.sent() + 1);
+    }
+    steps--;
+    register.change(one, () -> one.children.put(name, position));
+    if (notices.hasTold(child)) {
+      notices.sendProceeds(one, child);
+    }
+  }
+
+  /** One pass serves all the actions that are ready when it begins. */
+  private void beginPass(Distribution one, boolean passIsIdle) {
+    if (heldNothing(one)) {
+      one.pass = Distribution.Pass.DONE;
+    } else if (certainty.ofAccounts(one) == null) {
+      if (certainty.ownPosition(one) == 0) {
+        one.pass = Distribution.Pass.DONE;
+      } else if (passIsIdle) {
+        one.pass = Distribution.Pass.UNDER_WAY;
+      }
+    }
+  }
+
+  /** Returns whether it has taken a step, after which another action may be ready for a pass. */
+  private boolean walk(List<Distribution> served) {
+    if (served.isEmpty()) {
+      return false;
+    }
+    int most = Math.max(1, steps / served.size());
+    List<AccountPath> paths = book.paths(null, cursor, most);
+    List<Account> accounts = paths.stream().map(book::get).toList();
+    for (Distribution one : served) {
+      pay(one, paths, accounts);
+    }
+    cursor = paths.size() < most ? null : paths.getLast();
+    if (cursor == null) {
+      served.forEach(one -> one.pass = Distribution.Pass.DONE);
+    }
+    return true;
+  }
+
+  private void pay(Distribution one, List<AccountPath> paths, List<Account> accounts) {
+    Asset asset = till.paidIn(one);
+    long left = Math.min(till.left(one), till.available(asset));
+    long[] shares = new long[paths.size()];
+    long sum = 0;
+    for (int place = 0; place < shares.length; place++) {
+      if (!paths.get(place).isOmnibus()) {
+        long share = one.terms().proceedsOf(one.positions().of(accounts.get(place)));
+        shares[place] = Math.min(share, left - sum);
+        sum += shares[place];
+        if (shares[place] < share) {
+          // A settlement that nobody knew of has come to light since the pass began.
+          context.raise(Alarm.PROCEEDS_DIFFER);
+        }
+      }
+    }
+    till.takeOut(one, asset, sum);
+    if (sum > 0) {
+      // So that a trade which this funds takes its pause, and does not time the pass.
+      context.recentCredits().returned(asset);
+    }
+    for (int place = 0; place < shares.length; place++) {
+      if (shares[place] > 0) {
+        till.credit(accounts.get(place), asset, shares[place], Till.causeOf(one, paths.get(place), 0, 0));
+      }
+    }
+  }
+
+  boolean hasPassed(Distribution one, AccountPath account) {
+    return one.pass == Distribution.Pass.DONE
+        || (one.pass == Distribution.Pass.UNDER_WAY
+            && cursor != null
+            && account.compareTo(cursor) <= 0);
+  }
+
+  /** What rounding has left goes to {@code fractions}, and never leaves by itself. */
+  private void endIfPaid(Distribution one, List<Link> children) {
+    if (one.pass == Distribution.Pass.DONE
+        && children.stream().allMatch(child -> one.hasPaid(child.neighbour()))) {
+      Asset asset = till.paidIn(one);
+      long units = Math.min(till.left(one), till.available(asset));
+      AccountPath fractions = till.fractionsPath();
+      till.takeOut(one, asset, units);
+      till.credit(book.get(fractions), asset, units, Till.causeOf(one, fractions, 0, 0));
+      register.end(one);
+    }
+  }
+
+  /** Why one that has its proceeds is not being paid, or null. An operator's part comes first. */
+  @Nullable Wait whyWaiting(Distribution one) {
+    List<Wait> waits = new ArrayList<>();
+    if (!heldNothing(one)) {
+      waits.add(one.pass == Distribution.Pass.TO_COME ? certainty.ofAccounts(one) : null);
+      notices.children().stream()
+          .filter(child -> !one.children.containsKey(child.neighbour()))
+          .forEach(child -> waits.add(certainty.ofChild(one, child)));
+    }
+    waits.add(one.isFunded && one.fundsOwed.isEmpty() ? null : Wait.CASH);
+    return waits.stream().filter(Objects::nonNull).findFirst().orElse(null);
+  }
+
+  private boolean isInstitution() {
+    return context.config().role() == Role.INSTITUTION;
+  }
+
+  void write(ByteWriter out) {
+    out.writeNullable(cursor, AccountPath::write).writeLong(nextStepMillis);
+  }
+
+  void restore(ByteReader in) {
+    cursor = in.readNullable(AccountPath::read);
+    nextStepMillis = in.readLong();
+  }
+}

@@ -1,0 +1,240 @@
+package org.tidewater.ledger.corporate;
+
+import static java.util.Objects.requireNonNull;
+import org.tidewater.ledger.book.Accounts;
+import org.tidewater.protocol.value.ActionId;
+import org.tidewater.protocol.value.ActionStage;
+import org.tidewater.protocol.value.ActionTerms;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.ledger.book.Cause;
+import java.util.Collection;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.table.Frozen;
+import java.util.List;
+import java.util.Map;
+import org.tidewater.protocol.message.Message;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.Receipt;
+import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.ledger.table.Timers;
+import java.util.TreeMap;
+
+/** The corporate actions that a ledger knows, and on which side of each record time a posting falls. */
+final class Register {
+  /** At the depository. Others may keep theirs longer. */
+  static final int LIMIT = 10_000;
+
+  private static final long POSITIONS_KEPT_MILLIS = 31 * SettlementDate.DAY_MILLIS;
+  private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+  private static final int FILTER_BITS = 16;
+
+  private final Context context;
+  private final Book book;
+  private final NavigableMap<ActionId, Distribution> all = new TreeMap<>();
+
+  // These four follow from the rest.
+  private final NavigableMap<ActionId, Distribution> open = new TreeMap<>();
+  private final Map<Asset, NavigableMap<ActionId, Distribution>> followed = new TreeMap<>();
+
+  /** A bit for each security that is followed, so that any other costs one load. */
+  private long @Nullable [] filter;
+
+  private long heapBytes;
+
+  /** The latest cut-off of a settlement of any security here. */
+  private long latestCutoffMillis;
+
+  /** The time of the latest move, issue or redemption of any security. */
+  private long latestMoveMillis;
+
+  /** An action that is unknown, with a record time no later, has been paid and forgotten. */
+  private long forgottenMillis;
+
+  private long tidyMillis = Timers.NEVER;
+
+  Register(Context context, Book book) {
+    this.context = context;
+    this.book = book;
+  }
+
+  @Nullable Distribution find(ActionId id) {
+    return all.get(id);
+  }
+
+  NavigableMap<ActionId, Distribution> all() {
+    return all;
+  }
+
+  /** Those that have not ended. It is a copy, so they may end meanwhile. */
+  List<Distribution> open() {
+    return List.copyOf(open.values());
+  }
+
+  boolean wasForgotten(ActionTerms terms) {
+    return terms.recordMillis() <= forgottenMillis;
+  }
+
+  /** Starts to follow an action's positions, in place of any action with that id. */
+  Distribution begin(Message.Notice notice) {
+    Distribution replaced = all.get(notice.terms().id());
+    if (replaced != null) {
+      remove(replaced);
+    }
+    Distribution one = new Distribution(notice);
+    one.positions = new Positions(book, one.terms().security(), context.salt());
+    long recordMillis = one.terms().recordMillis();
+    // An earlier release did not note these times.
+    if (Math.max(latestCutoffMillis, context.upgradedMillis()) > recordMillis) {
+      one.doubt(Distribution.Doubt.SETTLEMENTS);
+    } else if (latestMoveMillis >= recordMillis) {
+      one.doubt(Distribution.Doubt.MOVES);
+    }
+    add(one);
+    return one;
+  }
+
+  private void add(Distribution one) {
+    all.put(one.id(), one);
+    if (!one.hasEnded()) {
+      open.put(one.id(), one);
+    }
+    if (one.positions != null) {
+      followed.computeIfAbsent(one.terms().security(), _ -> new TreeMap<>()).put(one.id(), one);
+      mark(one.terms().security());
+    }
+    heapBytes += one.ownBytes() + one.growingBytes();
+  }
+
+  private void remove(Distribution one) {
+    dropPositions(one);
+    all.remove(one.id());
+    open.remove(one.id());
+    heapBytes -= one.ownBytes();
+  }
+
+  private void dropPositions(Distribution one) {
+    heapBytes -= one.growingBytes();
+    if (one.positions != null) {
+      followed.computeIfPresent(
+          one.terms().security(), (_, its) -> its.remove(one.id()) != null && its.isEmpty() ? null : its);
+    }
+    one.positions = null;
+    one.claims.clear();
+  }
+
+  /** Counts the memory that a change to an action takes. */
+  void change(Distribution one, Runnable change) {
+    heapBytes -= one.ownBytes() + one.growingBytes();
+    change.run();
+    heapBytes += one.ownBytes() + one.growingBytes();
+  }
+
+  void end(Distribution one) {
+    change(one, () -> one.children.values().removeIf(position -> position == 0));
+    if (one.stage() == ActionStage.WITHDRAWN) {
+      dropPositions(one);
+    }
+    one.endedMillis = Math.max(1, context.nowMillis());
+    open.remove(one.id());
+    tidyMillis = Math.min(tidyMillis, context.nowMillis() + POSITIONS_KEPT_MILLIS);
+  }
+
+  /** A neighbour may be rebuilt from as far back as postings are kept, and needs its actions too. */
+  void tidy() {
+    long nowMillis = context.nowMillis();
+    if (nowMillis < tidyMillis) {
+      return;
+    }
+    for (Distribution one : List.copyOf(all.values())) {
+      long ageMillis = nowMillis - Math.max(one.endedMillis, one.terms().recordMillis());
+      if (one.hasEnded() && ageMillis >= POSITIONS_KEPT_MILLIS) {
+        dropPositions(one);
+        if (ageMillis >= context.limits().postingsMillis() && !context.closures().keepsAllPostings()) {
+          forgottenMillis = Math.max(forgottenMillis, one.terms().recordMillis());
+          remove(one);
+        }
+      }
+    }
+    filter = null;
+    followed.keySet().forEach(this::mark);
+    tidyMillis = all.size() > open.size() ? nowMillis + SettlementDate.DAY_MILLIS : Timers.NEVER;
+  }
+
+  long nextTimerMillis() {
+    return tidyMillis;
+  }
+
+  private static int bitOf(Asset security) {
+    return (int) (security.packed() * GOLDEN_RATIO >>> (Long.SIZE - FILTER_BITS));
+  }
+
+  private void mark(Asset security) {
+    filter = filter != null ? filter : new long[(1 << FILTER_BITS) / Long.SIZE];
+    filter[bitOf(security) / Long.SIZE] |= 1L << bitOf(security);
+  }
+
+  /** The actions on this security whose positions are kept, or null. */
+  @Nullable Collection<Distribution> on(Asset security) {
+    if (filter == null || (filter[bitOf(security) / Long.SIZE] & (1L << bitOf(security))) == 0) {
+      return null;
+    }
+    Map<ActionId, Distribution> its = followed.get(security);
+    return its == null ? null : its.values();
+  }
+
+  /**
+   * The gate. No attempt with a later cut-off settles before the record, and none with an earlier
+   * one starts after it, so what is bought after a record time cannot be sold before it.
+   */
+  boolean admits(Asset security, long cutoffMillis) {
+    Collection<Distribution> its = on(security);
+    if (its != null) {
+      for (Distribution one : its) {
+        if ((cutoffMillis > one.terms().recordMillis()) == (one.stage() == ActionStage.ANNOUNCED)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  void noteTimeOf(Cause cause) {
+    Receipt receipt = cause.receipt();
+    if (receipt != null) {
+      latestCutoffMillis = Math.max(latestCutoffMillis, receipt.cutoff().epochMillis());
+    } else {
+      latestMoveMillis = context.nowMillis();
+    }
+  }
+
+  /** A settlement goes by its cut-off, which is the same at every ledger, and a move by the clock. */
+  boolean isAfterRecord(Distribution one, Cause cause) {
+    Receipt receipt = cause.receipt();
+    return receipt != null
+        ? receipt.cutoff().epochMillis() > one.terms().recordMillis()
+        : context.nowMillis() >= one.terms().recordMillis() || one.stage() != ActionStage.ANNOUNCED;
+  }
+
+  long heapBytes() {
+    return heapBytes;
+  }
+
+  Frozen freeze() {
+    Frozen times =
+        Frozen.copyOf(out -> out.writeLongs(latestCutoffMillis, latestMoveMillis, forgottenMillis, tidyMillis));
+    Accounts names = all.isEmpty() ? null : book.frozenAccounts();
+    List<Frozen> each = all.values().stream().map(one -> one.freeze(requireNonNull(names))).toList();
+    return Frozen.inOrder(times, out -> out.writeList(each, Frozen::writeTo));
+  }
+
+  void restore(ByteReader in) {
+    latestCutoffMillis = in.readLong();
+    latestMoveMillis = in.readLong();
+    forgottenMillis = in.readLong();
+    tidyMillis = in.readLong();
+    in.readList(_ -> Distribution.read(in, book, context.salt())).forEach(this::add);
+  }
+}
