@@ -144,6 +144,10 @@ public final class JvmOptions {
             "-XX:MaxGCPauseMillis=20");
   }
 
+  static int mostKeepers(Machine machine) {
+    return (int) ((machine.memoryMib() - usableMib(machine)) / (OVERHEAD_MIB + LEAST_HEAP_MIB));
+  }
+
   static int mostProcesses(Machine machine) {
     return (int) (usableMib(machine) / (OVERHEAD_MIB + LEAST_HEAP_MIB));
   }

@@ -1,5 +1,6 @@
 package org.tidewater.cli.layout;
 
+import java.util.LinkedHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,27 +17,27 @@ import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.port.HostId;
 import org.tidewater.server.config.Address;
 
-/** Gives each operator a keeper of its own, apart from its replicas but near its leader. */
+/** Gives each operator a keeper of its own, apart from its replicas. */
 public final class KeeperPlacement {
   /** The one keeper of a network that is all on this machine. */
   private static final String LOCAL = "local-keeper";
 
   private final Plan plan;
 
-  /** By machine. All are empty if none is known. */
-  private final Map<String, String> sites;
-
-  private final List<String> nearSites;
-  private final Map<String, Integer> nextPort = new HashMap<>();
+  private final Map<String, String> planned;
+  private final Map<String, Integer> nextPort = new LinkedHashMap<>();
   private final Map<String, Integer> processes = new HashMap<>();
   private final List<String> besideReplicas = new ArrayList<>();
 
-  /** {@code sites} has every machine, in the order of preference. */
-  public KeeperPlacement(Plan plan, SequencedMap<String, String> sites, int firstPort) {
+  /**
+   * {@code planned} gives operators' keepers their machines. Any other goes where there are fewest
+   * processes.
+   */
+  public KeeperPlacement(Plan plan, Map<String, String> planned, int firstPort) {
     this.plan = plan;
-    this.sites = sites;
-    this.nearSites = Machine.nearSites(sites.values().stream());
-    sites.keySet().forEach(machine -> nextPort.put(machine, firstPort));
+    this.planned = planned;
+    plan.processes().forEach(process -> nextPort.put(process.machine(), firstPort));
+    planned.values().forEach(machine -> nextPort.put(machine, firstPort));
     for (ProcessPlan process : plan.processes()) {
       processes.merge(process.machine(), 1, Integer::sum);
       for (LoopPlan loop : process.loops()) {
@@ -73,7 +74,8 @@ public final class KeeperPlacement {
       throws IOException {
     folder
         .keeperAddresses()
-        .forEach(taken -> nextPort.merge(taken.host(), taken.port() + 1, Math::max));
+        .forEach(taken ->
+            nextPort.computeIfPresent(taken.host(), (_, next) -> Math.max(next, taken.port() + 1)));
     for (List<ProcessPlan> group : operators) {
       if (!folder.isKept(group)) {
         String operator = group.getFirst().operator();
@@ -84,32 +86,22 @@ public final class KeeperPlacement {
     }
   }
 
-  Address choose(List<ProcessPlan> group) {
+  private Address choose(List<ProcessPlan> group) {
     List<String> own = group.stream().map(ProcessPlan::machine).toList();
-    HostId first = group.getFirst().loops().getFirst().host();
-    String leader = own.get(ReplicaConfig.preferredLeader(first, own.size()));
     String machine =
-        Collections.min(
-            sites.keySet(),
-            Comparator.<String, Boolean>comparing(own::contains)
-                .thenComparingLong(each -> replicasInSiteOf(each, own))
-                .thenComparing(each -> !nearSites.contains(sites.get(each)))
-                // A site's loss then takes the leader or the keeper, and not both.
-                .thenComparing(each -> Objects.equals(sites.get(each), sites.get(leader)))
-                // A process that has a machine to itself is a root's.
-                .thenComparing(each -> processes.getOrDefault(each, 0) == 1)
-                .thenComparingInt(each -> processes.getOrDefault(each, 0)));
+        planned.getOrDefault(
+            group.getFirst().operator(),
+            Collections.min(
+                nextPort.keySet(),
+                Comparator.<String, Boolean>comparing(own::contains)
+                    // A process that has a machine to itself is a root's.
+                    .thenComparing(each -> processes.getOrDefault(each, 0) == 1)
+                    .thenComparingInt(each -> processes.getOrDefault(each, 0))));
     if (own.contains(machine)) {
       besideReplicas.add(group.getFirst().operator());
     }
     processes.merge(machine, 1, Integer::sum);
     return Address.parse(machine + ":" + (nextPort.merge(machine, 1, Integer::sum) - 1));
-  }
-
-  private long replicasInSiteOf(String machine, List<String> replicas) {
-    return replicas.stream()
-        .filter(each -> Objects.equals(sites.get(each), sites.get(machine)))
-        .count();
   }
 
   /** One for each keeper that had to go on a machine with one of its own replicas. */

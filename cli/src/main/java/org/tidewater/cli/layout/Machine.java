@@ -46,8 +46,8 @@ public record Machine(String name, int cores, long memoryMib, String site) {
   }
 
   /**
-   * The first two sites that are listed are taken to be near each other. Leaders and keepers go
-   * there, so that no commit waits for a distant third.
+   * The first two sites that are listed are taken to be near each other. Leaders go there, so that
+   * no commit waits for a distant follower.
    */
   static List<String> nearSites(Stream<String> listed) {
     return listed.distinct().limit(2).toList();

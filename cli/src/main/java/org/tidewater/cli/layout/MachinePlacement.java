@@ -1,5 +1,7 @@
 package org.tidewater.cli.layout;
 
+import java.util.Comparator;
+import static java.util.stream.Collectors.summingInt;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingInt;
@@ -21,32 +23,14 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.server.config.Address;
 
-/** Spreads a network's processes over machines, so that each core has about as much to do. */
+/**
+ * Spreads a network's replicas and keepers over machines, so that each core has about as much to do
+ * at the worst moment: when one near site is lost, and the other leads everything. See
+ * journal/placement.md.
+ */
 public final class MachinePlacement {
-  private static final class Filling {
-    final Machine machine;
-    int nextPort;
-    int processes;
-    double work;
-
-    /** The part of that work whose ledgers will lead here. */
-    double ledWork;
-
-    boolean reserved;
-
-    Filling(Machine machine, int firstPort) {
-      this.machine = machine;
-      nextPort = firstPort;
-    }
-
-    boolean hasRoom() {
-      return room() > 0;
-    }
-
-    int room() {
-      return reserved ? 0 : JvmOptions.mostProcesses(machine) - processes;
-    }
-  }
+  /** A replica that would be this much of a usual machine's work gets a machine to itself. */
+  private static final double LARGE_SHARE = 0.6;
 
   private final Packing packing;
   private final Traffic traffic;
@@ -55,6 +39,7 @@ public final class MachinePlacement {
   private final List<String> nearSites;
   private final Map<String, String> siteOfOperator = new HashMap<>();
   private final Map<String, List<Integer>> leaders = new HashMap<>();
+  private final Map<String, String> keepers = new HashMap<>();
 
   /** Each machine's ports will count up from {@code firstPort}. */
   public MachinePlacement(Packing packing, Traffic traffic, List<Machine> machines, int firstPort) {
@@ -82,7 +67,7 @@ public final class MachinePlacement {
    */
   public void keepNeighboursApart(Topology topology) {
     Map<String, List<Filling>> bySite =
-        fillings.stream().collect(groupingBy(each -> each.machine.site(), TreeMap::new, toList()));
+        fillings.stream().collect(groupingBy(each -> each.site(), TreeMap::new, toList()));
     if (sites < 3 || packing.operators().size() != topology.members().size()) {
       throw new IllegalArgumentException(
           "keeping neighbours apart needs three sites or more, and no packing");
@@ -104,7 +89,7 @@ public final class MachinePlacement {
       String site =
           open.stream().min(comparingDouble(s -> workByCore.getOrDefault(s, 0.0))).orElseThrow();
       int cores = cores(requireNonNull(bySite.get(site)));
-      workByCore.merge(site, traffic.cost(List.of(ledger)) / cores, Double::sum);
+      workByCore.merge(site, traffic.leaderCores(List.of(ledger)) / cores, Double::sum);
       siteOfOperator.put(ledger.value(), site);
     }
   }
@@ -115,7 +100,12 @@ public final class MachinePlacement {
    */
   public Plan place() {
     List<Packing.Operator> operators = new ArrayList<>(packing.operators());
-    operators.sort(comparingDouble(this::work).reversed());
+    operators.sort(comparing(this::hasRoot).thenComparingDouble(this::work).reversed());
+    double largeWork =
+        LARGE_SHARE
+            * packing.replicas()
+            * operators.stream().mapToDouble(this::work).sum()
+            / fillings.size();
     Map<String, List<Filling>> chosen = new HashMap<>();
     for (Packing.Operator operator : operators) {
       List<Filling> own = new ArrayList<>();
@@ -125,10 +115,14 @@ public final class MachinePlacement {
       }
       chooseLeader(operator, own);
       chosen.put(operator.name(), own);
-      if (operator.loops().stream().flatMap(List::stream).anyMatch(traffic::isRoot)) {
-        reserve(own, later);
+      if (hasRoot(operator) || work(operator) >= largeWork) {
+        reserve(operator, own, later);
+      } else {
+        // Not before all that may have machines to themselves have taken theirs.
+        placeKeepers(operators, chosen);
       }
     }
+    placeKeepers(operators, chosen);
     return packing.plan((operator, replica) -> {
       Filling filling = requireNonNull(chosen.get(operator.name())).get(replica);
       return Address.parse(filling.machine.name() + ":" + filling.nextPort++);
@@ -142,15 +136,15 @@ public final class MachinePlacement {
    * near sites.
    */
   private void chooseLeader(Packing.Operator operator, List<Filling> own) {
-    boolean relays = operator.loops().stream().flatMap(List::stream).anyMatch(traffic::hasChildren);
-    List<String> sitesToLeadIn = relays ? nearSites.subList(0, 1) : nearSites;
+    List<String> sitesToLeadIn = relays(operator) ? nearSites.subList(0, 1) : nearSites;
     Filling leader =
         Collections.min(
             own,
-            comparing((Filling each) -> !sitesToLeadIn.contains(each.machine.site()))
-                .thenComparing(each -> !nearSites.contains(each.machine.site()))
+            comparing((Filling each) -> !sitesToLeadIn.contains(each.site()))
+                .thenComparing(each -> !nearSites.contains(each.site()))
                 .thenComparingDouble(each -> each.ledWork / each.machine.cores()));
     leader.ledWork += work(operator);
+    leader.leaders++;
     Collections.swap(own, own.indexOf(leader), packing.firstLeader(operator));
     if (inSameSite(leader, own) < own.size()) {
       leaders.put(operator.name(), succession(leader, own));
@@ -159,10 +153,10 @@ public final class MachinePlacement {
 
   private List<Integer> succession(Filling leader, List<Filling> own) {
     return own.stream()
-        .filter(each -> each.equals(leader) || nearSites.contains(each.machine.site()))
+        .filter(each -> each.equals(leader) || nearSites.contains(each.site()))
         .sorted(
             comparing((Filling each) -> !each.equals(leader))
-                .thenComparing(each -> !each.machine.site().equals(leader.machine.site())))
+                .thenComparing(each -> !each.site().equals(leader.site())))
         .map(own::indexOf)
         .toList();
   }
@@ -175,11 +169,58 @@ public final class MachinePlacement {
     return Map.copyOf(leaders);
   }
 
+  /** For each operator that has been placed, the machine of its keeper. */
+  public Map<String, String> keepers() {
+    return Map.copyOf(keepers);
+  }
+
+  /** What has been placed in each site, as lines for a user. */
+  public List<String> describe() {
+    return PlacementSummary.of(fillings);
+  }
+
+  private void placeKeepers(List<Packing.Operator> inOrder, Map<String, List<Filling>> chosen) {
+    for (Packing.Operator operator : inOrder.subList(keepers.size(), chosen.size())) {
+      placeKeeper(operator, requireNonNull(chosen.get(operator.name())));
+    }
+  }
+
   /**
-   * Every trade waits for a root several times, so its replicas share their machines with nothing,
-   * as long as that leaves the others half of the cores and room to spare.
+   * A ledger whose keeper is lost takes many more entries, and sends all its history again when the
+   * keeper returns. So the busiest leaves keep theirs in the distant site, which outlasts either
+   * near one, and pay its round trip three times in a trade. A relay would pay it far more often.
    */
-  private void reserve(List<Filling> own, int later) {
+  private void placeKeeper(Packing.Operator operator, List<Filling> own) {
+    double work = operator.loops().stream().mapToDouble(traffic::keeperCores).sum();
+    String leadersSite = own.get(packing.firstLeader(operator)).site();
+    boolean wantsNear = relays(operator);
+    Map<String, Integer> bySite =
+        fillings.stream().collect(groupingBy(Filling::site, summingInt(each -> each.keepers)));
+    int mostInASite = packing.operators().size() / 2;
+    Filling best =
+        Collections.min(
+            fillings,
+            Comparator.<Filling, Boolean>comparing(own::contains)
+                .thenComparing(each -> each.owner != null)
+                .thenComparing(
+                    each -> sites >= 3 && bySite.getOrDefault(each.site(), 0) >= mostInASite)
+                .thenComparingLong(each -> inSameSite(each, own))
+                .thenComparing(each -> nearSites.contains(each.site()) != wantsNear)
+                // A site's loss then takes the leader or the keeper, and not both.
+                .thenComparing(each -> each.site().equals(leadersSite))
+                .thenComparing(each -> each.keepers >= JvmOptions.mostKeepers(each.machine))
+                .thenComparingDouble(each -> each.loadWith(work)));
+    best.work += work;
+    best.keepers++;
+    keepers.put(operator.name(), best.machine.name());
+  }
+
+  /**
+   * Every trade waits for a root several times, and the kernel starves the busiest thread of a full
+   * machine first. So such replicas share their machines with nothing, as long as that leaves the
+   * others half of the cores and room to spare.
+   */
+  private void reserve(Packing.Operator operator, List<Filling> own, int later) {
     int unplaced = later * packing.replicas();
     List<Filling> rest =
         fillings.stream().filter(each -> each.hasRoom() && !own.contains(each)).toList();
@@ -187,11 +228,21 @@ public final class MachinePlacement {
     boolean everySiteHasEnough =
         own.stream().allMatch(each -> inSameSite(each, rest) >= packing.replicas());
     if (2 * cores(rest) >= cores(fillings) && 3 * room >= 4 * unplaced && everySiteHasEnough) {
-      own.forEach(each -> each.reserved = true);
+      own.stream()
+          .filter(each -> each.processes + each.keepers == 1)
+          .forEach(each -> each.owner = operator.name());
       if (sparePlaces(later) < 0) {
-        own.forEach(each -> each.reserved = false);
+        own.forEach(each -> each.owner = null);
       }
     }
+  }
+
+  private boolean hasRoot(Packing.Operator operator) {
+    return operator.loops().stream().flatMap(List::stream).anyMatch(traffic::isRoot);
+  }
+
+  private boolean relays(Packing.Operator operator) {
+    return operator.loops().stream().flatMap(List::stream).anyMatch(traffic::hasChildren);
   }
 
   private static int cores(List<Filling> some) {
@@ -204,10 +255,10 @@ public final class MachinePlacement {
     List<Filling> ranked =
         fillings.stream()
             .filter(each -> each.hasRoom() && !own.contains(each))
-            .filter(each -> site == null || site.equals(each.machine.site()))
+            .filter(each -> site == null || site.equals(each.site()))
             .sorted(
                 comparingLong((Filling each) -> inSameSite(each, own))
-                    .thenComparingDouble(each -> (each.work + work) / each.machine.cores()))
+                    .thenComparingDouble(each -> each.loadWith(work)))
             .toList();
     if (ranked.isEmpty()) {
       throw new IllegalArgumentException(
@@ -227,7 +278,7 @@ public final class MachinePlacement {
     if (site == null && inSameSite(best, own) >= mostInASite()) {
       throw new IllegalArgumentException(
           "a majority of %s's replicas would be in %s, and losing that site would stop it; add hosts or memory in the other sites"
-              .formatted(operator.name(), best.machine.site()));
+              .formatted(operator.name(), best.site()));
     }
     best.work += work;
     best.processes++;
@@ -246,7 +297,7 @@ public final class MachinePlacement {
   private long sparePlaces(int operators) {
     Map<String, Long> bySite = new HashMap<>();
     for (Filling each : fillings) {
-      bySite.merge(each.machine.site(), (long) Math.min(each.room(), operators), Long::sum);
+      bySite.merge(each.site(), (long) Math.min(each.room(), operators), Long::sum);
     }
     long mostEach = (long) operators * mostInASite();
     return bySite.values().stream().mapToLong(places -> Math.min(places, mostEach)).sum()
@@ -262,11 +313,11 @@ public final class MachinePlacement {
 
   private static long inSameSite(Filling candidate, List<Filling> own) {
     return own.stream()
-        .filter(each -> each.machine.site().equals(candidate.machine.site()))
+        .filter(each -> each.site().equals(candidate.site()))
         .count();
   }
 
   private double work(Packing.Operator operator) {
-    return operator.loops().stream().mapToDouble(traffic::cost).sum();
+    return operator.loops().stream().mapToDouble(traffic::leaderCores).sum();
   }
 }

@@ -24,6 +24,17 @@ public final class Traffic {
   /** Balance matters only when the machine is full, which is at about this rate. */
   private static final double SIDES_A_SECOND_A_CORE = 3_500;
 
+  // In cores, for a process of its own that makes an entry on every beat. See journal/placement.md.
+  private static final double LEAF_CORES = 0.07;
+  private static final double HUB_CORES = 0.11;
+  private static final double CORES_A_CHILD = 0.002;
+  private static final double KEEPERS_SHARE = 0.3;
+
+  /** Traffic is planned for twice its usual rate, and for a host's threads beside its loop. */
+  private static final double HEADROOM = 2.5;
+
+  private static final double SIDES_A_SECOND_UNLESS_TOLD = 10_000;
+
   private final Topology topology;
   private final Map<LedgerName, Long> work = new HashMap<>();
   private final Map<LedgerName, Long> ownSides = new HashMap<>();
@@ -64,22 +75,47 @@ public final class Traffic {
   }
 
   boolean hasChildren(LedgerName ledger) {
-    return Stream.of(Tree.values()).anyMatch(tree -> !topology.children(ledger, tree).isEmpty());
+    return children(ledger) > 0;
+  }
+
+  private int children(LedgerName ledger) {
+    return Stream.of(Tree.values()).mapToInt(tree -> topology.children(ledger, tree).size()).sum();
   }
 
   /** Its leader's microseconds a second, when a machine with so many cores is full. */
   double weightOnALoop(LedgerName ledger, int cores) {
-    long own = ownSides.getOrDefault(ledger, 0L);
-    long passing = at(ledger) - (PARTY_COST + Tree.values().length) * own;
-    double micros = OWN_SIDE_MICROS * own + PASSING_SIDE_MICROS * passing;
-    return micros / Math.max(1, sides) * SIDES_A_SECOND_A_CORE * cores
+    return microsASide(ledger) * SIDES_A_SECOND_A_CORE * cores
         + (hasChildren(ledger) ? HUB_MICROS_A_SECOND : LEAF_MICROS_A_SECOND);
   }
 
-  /**
-   * The work of a loop with these ledgers, in rough cores at 5,000 trades a second. A quiet loop
-   * pays for a sync and its packets at every step, while a busy one shares them among many steps.
-   */
+  /** What its leader spends for each side of a trade that is made anywhere. */
+  private double microsASide(LedgerName ledger) {
+    long own = ownSides.getOrDefault(ledger, 0L);
+    long passing = at(ledger) - (PARTY_COST + Tree.values().length) * own;
+    return (OWN_SIDE_MICROS * own + PASSING_SIDE_MICROS * passing) / Math.max(1, sides);
+  }
+
+  /** What a loop takes of a machine in a spike, if it leads these ledgers. */
+  double leaderCores(List<LedgerName> loop) {
+    double sidesASecond = Double.isInfinite(seconds) ? SIDES_A_SECOND_UNLESS_TOLD : sides / seconds;
+    double micros = HEADROOM * sidesASecond * loop.stream().mapToDouble(this::microsASide).sum();
+    return beatCores(loop)
+        + CORES_A_CHILD * loop.stream().mapToInt(this::children).sum()
+        + micros / 1e6;
+  }
+
+  /** The same for their keeper, which pays for commits and bytes but applies nothing. */
+  double keeperCores(List<LedgerName> loop) {
+    double applying = leaderCores(loop) - beatCores(loop);
+    boolean relays = loop.stream().anyMatch(this::hasChildren);
+    return KEEPERS_SHARE * (beatCores(loop) + (relays ? applying : KEEPERS_SHARE * applying));
+  }
+
+  private double beatCores(List<LedgerName> loop) {
+    return loop.stream().anyMatch(this::hasChildren) ? HUB_CORES : LEAF_CORES;
+  }
+
+  /** A loop's claim on its machine's memory and compilers, which only a busy one repays. */
   public double cost(List<LedgerName> loop) {
     double share =
         loop.stream().mapToLong(this::at).sum() / (double) at(topology.root(Tree.SECURITIES));

@@ -160,8 +160,9 @@ public final class ProvisionCommand extends Subcommand {
       placing.keepNeighboursApart(topology);
     }
     Plan plan = placing.place();
-    write(topology, plan, machines, traffic, placing.leaders());
+    write(topology, plan, machines, traffic, placing);
     System.out.println(plan.describe());
+    placing.describe().forEach(System.out::println);
     System.out.println("Copy to each HOST what hosts/HOST.files lists, and run there:");
     System.out.println("  tidewater host start HOST --dir FOLDER");
     System.out.println("Each operator has a keeper, in keepers/, which that starts too.");
@@ -194,7 +195,7 @@ public final class ProvisionCommand extends Subcommand {
       Plan plan,
       List<Machine> machines,
       Traffic traffic,
-      Map<String, List<Integer>> leaders)
+      MachinePlacement placing)
       throws IOException {
     Map<String, List<ProcessPlan>> placed =
         plan.processes().stream().collect(groupingBy(ProcessPlan::machine));
@@ -216,18 +217,16 @@ public final class ProvisionCommand extends Subcommand {
       }
     }
     NetworkFolder folder = new NetworkFolder(directory);
-    SequencedMap<String, String> sites = new LinkedHashMap<>();
-    machines.forEach(machine -> sites.put(machine.name(), machine.site()));
-    KeeperPlacement keepers = new KeeperPlacement(plan, sites, firstPort);
+    KeeperPlacement keepers = new KeeperPlacement(plan, placing.keepers(), firstPort);
     new Provisioner(folder, topology, plan, settings(), listen)
         .sizing(sizes)
-        .leading(leaders)
+        .leading(placing.leaders())
         .write(
             process -> requireNonNull(options.get(process)),
             () -> keepers.placeAll(folder, listen));
     keepers.warnings().forEach(this::note);
     new DriversKey(folder).draw();
-    folder.writePlansOf(sites.keySet(), plan);
+    folder.writePlansOf(machines.stream().map(Machine::name).toList(), plan);
     writePlacement(folder, plan);
   }
 

@@ -235,18 +235,18 @@ public final class UpgradeCommand extends Subcommand {
     if (operators.stream().allMatch(folder::isKept)) {
       return;
     }
-    SequencedMap<String, String> sites = new LinkedHashMap<>();
-    plan.processes().forEach(process -> sites.put(process.machine(), ""));
-    if (sites.keySet().equals(Set.of(Address.loopback(1).host()))) {
+    Set<String> machines = new LinkedHashSet<>();
+    plan.processes().forEach(process -> machines.add(process.machine()));
+    if (machines.equals(Set.of(Address.loopback(1).host()))) {
       try (PortLease ports = new PortLease()) {
         KeeperPlacement.placeLocally(folder, plan, ports.apartFrom(plan, 1).getFirst());
       }
     } else {
-      KeeperPlacement keepers = new KeeperPlacement(plan, sites, 0);
+      KeeperPlacement keepers = new KeeperPlacement(plan, Map.of(), 0);
       keepers.place(folder, operators, null);
       keepers.warnings().forEach(this::note);
     }
-    folder.updatePlansOf(sites.keySet(), plan);
+    folder.updatePlansOf(machines, plan);
   }
 
   private void upgrade(List<Path> files) throws IOException, InterruptedException {

@@ -1,5 +1,11 @@
 package org.tidewater.cli.layout;
 
+import org.tidewater.network.topology.TrafficSample;
+import org.tidewater.network.topology.LedgerKind;
+import static java.util.Comparator.comparingLong;
+import java.util.DoubleSummaryStatistics;
+import java.util.Collections;
+import java.util.HashMap;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
@@ -85,20 +91,69 @@ class MachinePlacementTest {
   }
 
   @Test
-  void aKeeperGoesInTheNearSiteThatDoesNotLead() {
-    Plan plan = machines(FLEET).place();
-    SequencedMap<String, String> sites = new LinkedHashMap<>();
-    FLEET.forEach(machine -> sites.put(machine.name(), machine.site()));
-    KeeperPlacement keepers = new KeeperPlacement(plan, sites, 7000);
+  void aKeeperIsApartFromItsLedgerAndNoSiteHasMostOfThem() {
+    MachinePlacement placing = machines(FLEET);
+    Plan plan = placing.place();
+    Map<String, String> keepers = placing.keepers();
 
     for (List<ProcessPlan> group : plan.byOperator().values()) {
-      String keeper = keepers.choose(group).host();
-      assertThat(isNear(keeper)).isTrue();
+      String keeper = keepers.get(group.getFirst().operator());
       assertThat(group).noneMatch(process -> process.machine().equals(keeper));
       assertThat(group)
           .filteredOn(MachinePlacementTest::leadsFirst)
-          .extracting(process -> sites.get(process.machine()))
-          .doesNotContain(sites.get(keeper));
+          .extracting(process -> process.machine().charAt(0))
+          .doesNotContain(keeper.charAt(0));
+      if (TRAFFIC.hasChildren(group.getFirst().ledgers().getFirst())) {
+        assertThat(isNear(keeper)).isTrue();
+      }
+    }
+    assertThat(keepers.values().stream().collect(groupingBy(host -> host.charAt(0))).values())
+        .hasSize(3)
+        .allMatch(inSite -> 2 * inSite.size() <= keepers.size());
+  }
+
+  /** At 100,000 trades a second, among institutions whose shares fall off as 1 / rank. */
+  private static Traffic uneven() {
+    List<LedgerName> parties = List.copyOf(FULL.names(LedgerKind.INSTITUTION));
+    TrafficSample sample = new TrafficSample();
+    for (int rank = 1; rank <= parties.size(); rank++) {
+      for (int left = 14_000 / rank; left > 0; left--) {
+        sample.add(1_000, parties.get(rank - 1), parties.get(rank - 1));
+      }
+    }
+    return Traffic.of(FULL, sample);
+  }
+
+  @Test
+  void theBusiestLedgersHaveMachinesToThemselvesAndTheRestAreLevelIfASiteLeadsAll() {
+    Traffic traffic = uneven();
+    List<Machine> fleet = IntStream.range(0, 246).mapToObj(n -> machine(n, 2)).toList();
+    MachinePlacement placing =
+        new MachinePlacement(Packing.unpacked(FULL, 3), traffic, fleet, 7_400);
+    Plan plan = placing.place();
+    Map<String, List<Double>> work = new HashMap<>();
+    for (ProcessPlan process : plan.processes()) {
+      work.computeIfAbsent(process.machine(), _ -> new ArrayList<>())
+          .add(traffic.leaderCores(process.ledgers()));
+      if (process.replica() == 0) {
+        work.computeIfAbsent(placing.keepers().get(process.operator()), _ -> new ArrayList<>())
+            .add(traffic.keeperCores(process.ledgers()));
+      }
+    }
+
+    for (LedgerKind kind : List.of(LedgerKind.BANK, LedgerKind.INSTITUTION)) {
+      LedgerName largest = Collections.max(FULL.names(kind), comparingLong(traffic::at));
+      assertThat(plan.byOperator().get(largest.value()))
+          .allMatch(process -> work.get(process.machine()).size() == 1);
+      assertThat(placing.describe()).filteredOn(line -> line.contains(largest.value())).hasSize(3);
+    }
+    for (String site : List.of("a", "b", "c")) {
+      DoubleSummaryStatistics shared =
+          work.entrySet().stream()
+              .filter(host -> host.getKey().startsWith(site) && host.getValue().size() > 1)
+              .mapToDouble(host -> host.getValue().stream().mapToDouble(each -> each).sum())
+              .summaryStatistics();
+      assertThat(shared.getMax()).isLessThan(1.15 * shared.getAverage());
     }
   }
 
