@@ -83,6 +83,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Lost uplinks](lost-uplinks.md) | What if a leader reaches its own group but not a neighbour? |
 | [Processes and connections](processes-and-connections.md) | Who does a certificate speak for, and how are 2,001 replicas packed? |
 | [Separate machines](separate-machines.md) | What does a process cost, which host, compiler and heap does it get, how do several machines drive one run, and what sets the ceiling? |
+| [Placing for a lost site](placement.md) | Where do replicas and keepers go, so that either near site can be lost? |
 | [Three sites, by name](three-sites.md) | What the full network holds on separate machines, and what losing a site costs |
 | [Membership](membership.md) | How do children join, machines move and keys change, with nobody in charge? |
 | [Overlapping the sync](overlapping-the-sync.md) | Which frames may leave before the sync, and how is the collector sized? |
