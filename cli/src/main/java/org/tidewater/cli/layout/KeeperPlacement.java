@@ -1,20 +1,16 @@
 package org.tidewater.cli.layout;
 
-import java.util.LinkedHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.replica.config.ReplicaConfig;
-import org.tidewater.replica.port.HostId;
 import org.tidewater.server.config.Address;
 
 /** Gives each operator a keeper of its own, apart from its replicas. */

@@ -1,17 +1,17 @@
 package org.tidewater.cli.layout;
 
-import java.util.Comparator;
-import static java.util.stream.Collectors.summingInt;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingInt;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -312,9 +312,7 @@ public final class MachinePlacement {
   }
 
   private static long inSameSite(Filling candidate, List<Filling> own) {
-    return own.stream()
-        .filter(each -> each.site().equals(candidate.site()))
-        .count();
+    return own.stream().filter(each -> each.site().equals(candidate.site())).count();
   }
 
   private double work(Packing.Operator operator) {
