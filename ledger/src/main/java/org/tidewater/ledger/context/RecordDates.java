@@ -7,6 +7,11 @@ import org.tidewater.protocol.value.Asset;
 public interface RecordDates {
   RecordDates NONE = new RecordDates() {};
 
+  /** False while no security has a record time, so that every lock is admitted. */
+  default boolean hasAny() {
+    return false;
+  }
+
   /** Whether a venue may match a lock of this security with this cut-off. */
   default boolean admits(Asset security, long cutoffMillis) {
     return true;

@@ -274,6 +274,11 @@ public final class CorporateActions implements RecordDates {
   }
 
   @Override
+  public boolean hasAny() {
+    return register.followsAny();
+  }
+
+  @Override
   public boolean admits(Asset security, long cutoffMillis) {
     return register.admits(security, cutoffMillis);
   }

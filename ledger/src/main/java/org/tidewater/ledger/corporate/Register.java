@@ -176,6 +176,10 @@ final class Register {
     filter[bitOf(security) / Long.SIZE] |= 1L << bitOf(security);
   }
 
+  boolean followsAny() {
+    return filter != null;
+  }
+
   /** The actions on this security whose positions are kept, or null. */
   @Nullable Collection<Distribution> on(Asset security) {
     if (filter == null || (filter[bitOf(security) / Long.SIZE] & (1L << bitOf(security))) == 0) {

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.match;
 
+import org.tidewater.ledger.context.RecordDates;
+
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -150,8 +152,9 @@ public final class SecuritiesVenue implements Venue {
    * A transfer's ends by this ledger's own clock.
    */
   private boolean isCurrent(OpenRecord lock) {
+    RecordDates dates = context.recordDates();
     return decidingMillis() < lock.cutoffMillis()
-        && context.recordDates().admits(lock.asset(), lock.cutoffMillis())
+        && (!dates.hasAny() || dates.admits(lock.asset(), lock.cutoffMillis()))
         && (!toCash.isRemote()
             || lock.kind() == Kind.TRANSFER
             || context.nowMillis() <= freshUntilMillis);
