@@ -1,7 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.corporate.ActionReader;
-
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +34,7 @@ import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.context.Closures;
 import org.tidewater.ledger.context.Levels;
 import org.tidewater.ledger.context.TotalsRule;
+import org.tidewater.ledger.corporate.ActionReader;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.liquidity.PausePolicies;
@@ -306,8 +305,7 @@ public final class Ledger implements StateMachine {
   }
 
   private Function<Balances, Balances> marking(BalanceQuery query) {
-    boolean isInDoubt =
-        query.evenInDoubt() && whyInDoubt(query) != null;
+    boolean isInDoubt = query.evenInDoubt() && whyInDoubt(query) != null;
     return found ->
         isInDoubt && found instanceof Balances.Page page ? new Balances.InDoubt(page) : found;
   }

@@ -1,7 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.corporate.CorporateActions;
-
 import java.util.List;
 import java.util.stream.Stream;
 import org.tidewater.ledger.archive.Archive;
@@ -11,6 +9,7 @@ import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.RunningDigest;
+import org.tidewater.ledger.corporate.CorporateActions;
 import org.tidewater.ledger.gazette.Gazette;
 import org.tidewater.ledger.gazette.Publisher;
 import org.tidewater.ledger.intake.Reception;
@@ -90,7 +89,9 @@ final class Parts {
             roster,
             new Publisher(context, book, gazette),
             rebuild,
-            own -> new CorporateActions(context, book, links, trees::holdersOfSecurities, rebuild, own));
+            own ->
+                new CorporateActions(
+                    context, book, links, trees::holdersOfSecurities, rebuild, own));
     actions = parties.actions();
     context.heed(actions);
     reception = parties.reception();
@@ -133,7 +134,9 @@ final class Parts {
       return context.nowMillis();
     }
     return Math.min(
-        Math.min(Math.min(counterparties.nextTimerMillis(), actions.nextTimerMillis()), gazette.nextTimerMillis()),
+        Math.min(
+            Math.min(counterparties.nextTimerMillis(), actions.nextTimerMillis()),
+            gazette.nextTimerMillis()),
         Math.min(trees.nextTimerMillis(), parties.nextTimerMillis()));
   }
 

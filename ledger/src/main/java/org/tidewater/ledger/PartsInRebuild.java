@@ -1,9 +1,7 @@
 package org.tidewater.ledger;
 
-import java.util.List;
-import org.tidewater.protocol.message.Message;
-
 import java.util.Collection;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Testimony;
@@ -15,6 +13,7 @@ import org.tidewater.ledger.rebuild.Workings;
 import org.tidewater.ledger.relay.OpenRecord;
 import org.tidewater.ledger.relay.Records;
 import org.tidewater.ledger.relay.Relay;
+import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
@@ -77,7 +76,9 @@ record PartsInRebuild(Parts parts) implements Workings {
 
   @Override
   public List<Testimony.Item> noticesFor(Link asker, boolean rootIsLost) {
-    return parts.actions.testify(asker, rootIsLost).stream().<Testimony.Item>map(Testimony.Noticed::new).toList();
+    return parts.actions.testify(asker, rootIsLost).stream()
+        .<Testimony.Item>map(Testimony.Noticed::new)
+        .toList();
   }
 
   @Override

@@ -1,39 +1,38 @@
 package org.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.protocol.value.ActionId;
-import org.tidewater.protocol.value.ActionTerms;
-import org.tidewater.ledger.view.ActionView;
-import org.tidewater.ledger.view.Alarm;
-import org.tidewater.protocol.value.Amount;
-import org.tidewater.protocol.value.Asset;
-import org.junit.jupiter.api.BeforeEach;
-import org.tidewater.ledger.config.Branch;
-import org.tidewater.ledger.book.Cause;
-import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.command.CorporateAction;
-import org.tidewater.ledger.posting.JournalLine;
-import org.tidewater.ledger.posting.JournalLines;
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.protocol.value.Leg;
-import org.tidewater.ledger.config.Limits;
-import java.util.List;
-import java.util.Map;
-import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.posting.Postings;
-import org.tidewater.ledger.command.Result;
-import org.tidewater.protocol.value.Scope;
-import org.tidewater.ledger.command.Side;
-import org.tidewater.ledger.command.Status;
-import java.util.TreeMap;
-import org.tidewater.protocol.value.Vouchers;
-
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.book.Cause;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CorporateAction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.config.Branch;
+import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.posting.JournalLine;
+import org.tidewater.ledger.posting.JournalLines;
+import org.tidewater.ledger.posting.Postings;
+import org.tidewater.ledger.view.ActionView;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.value.ActionId;
+import org.tidewater.protocol.value.ActionTerms;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Vouchers;
 
 /** The standard network with a paying ledger, in which alpha holds 100 shares. */
 abstract class ActionFixture extends RebuildFixture {
@@ -88,7 +87,13 @@ abstract class ActionFixture extends RebuildFixture {
         net.instruct(
             fund,
             new Order.Settle(
-                Side.RECEIVE, TestNetwork.split(SHARE, shares), null, net.in(60_000), Scope.internal(1), 0, null));
+                Side.RECEIVE,
+                TestNetwork.split(SHARE, shares),
+                null,
+                net.in(60_000),
+                Scope.internal(1),
+                0,
+                null));
     net.run();
     net.instruct(parent, TestNetwork.answer(receipt.ticket(), Scope.internal(0), 0));
     net.run();
@@ -98,7 +103,15 @@ abstract class ActionFixture extends RebuildFixture {
   /** 3.7 cents a share, recorded in 30 s and paid 10 s later. */
   ActionTerms terms(ActionId id) {
     return new ActionTerms(
-        id, ActionTerms.Type.DIVIDEND, SHARE, EURO, 37, 10, net.nowMillis + 30_000, net.nowMillis + 40_000, 0);
+        id,
+        ActionTerms.Type.DIVIDEND,
+        SHARE,
+        EURO,
+        37,
+        10,
+        net.nowMillis + 30_000,
+        net.nowMillis + 40_000,
+        0);
   }
 
   Result announce(ActionTerms terms) {
@@ -123,7 +136,8 @@ abstract class ActionFixture extends RebuildFixture {
   /** The depository's operator approves the total, and the payment time passes. */
   void pay() {
     passRecordTime();
-    assertThat(net.apply("M", new CorporateAction.Pay(ID, view("M").proceeds()))).isEqualTo(Result.DONE);
+    assertThat(net.apply("M", new CorporateAction.Pay(ID, view("M").proceeds())))
+        .isEqualTo(Result.DONE);
     passUntil(view("M").terms().paymentMillis());
   }
 
@@ -147,48 +161,50 @@ abstract class ActionFixture extends RebuildFixture {
   /** What the journal shows that corporate actions have credited to each client's account. */
   Map<String, Long> dividends() {
     Map<String, Long> paid = new TreeMap<>();
-    net.ledgers.forEach(
-        (name, ledger) -> {
-          Postings postings = ledger.postings();
-          for (var lines = new JournalLines(postings.tape(), postings.checkpoints().getFirst()); lines.hasNext(); ) {
-            if (lines.next() instanceof JournalLine.Posting one
-                && one.cause().kind() == Cause.Kind.INCOME
-                && one.account().value().startsWith("fund/")) {
-              paid.merge(name + " " + one.account().value().substring(5), one.amount(), Long::sum);
-            }
-          }
-        });
+    net.ledgers.forEach((name, ledger) -> {
+      Postings postings = ledger.postings();
+      for (var lines = new JournalLines(postings.tape(), postings.checkpoints().getFirst());
+          lines.hasNext(); ) {
+        if (lines.next() instanceof JournalLine.Posting one
+            && one.cause().kind() == Cause.Kind.INCOME
+            && one.account().value().startsWith("fund/")) {
+          paid.merge(name + " " + one.account().value().substring(5), one.amount(), Long::sum);
+        }
+      }
+    });
     return paid;
   }
 
   /** Every ledger has paid, nothing is left in income, and both ends of each link agree. */
   void assertAllPaid() {
-    net.ledgers.forEach(
-        (name, ledger) -> {
-          net.restoreTwin(name);
-          Branch branch = ledger.config().securities();
-          if (branch == null) {
-            return;
-          }
-          assertThat(view(name).status()).as("%s: %s", name, view(name)).isEqualTo(ActionView.Status.PAID);
-          assertThat(net.health(name).alarms())
-              .as(name)
-              .doesNotContainKeys(
-                  Alarm.PAYOUT_HELD,
-                  Alarm.PROCEEDS_DIFFER,
-                  Alarm.OMNIBUS_MISMATCH,
-                  Alarm.CHILD_DIFFERS,
-                  Alarm.SUSPENSE,
-                  Alarm.NEIGHBOUR_MISBEHAVED);
-          for (Asset asset : List.of(VOUCHER, EURO, SHARE)) {
-            assertThat(held(name, INCOME, asset)).as("%s at %s", asset, name).isZero();
-            Branch tree = ledger.config().branch(asset.tree());
-            if (tree != null && tree.parent() != null) {
-              assertThat(held(tree.parent().value(), AccountPath.omnibusOf(new LedgerName(name)), asset))
-                  .as("%s of %s", asset, name)
-                  .isEqualTo(held(name, null, asset));
-            }
-          }
-        });
+    net.ledgers.forEach((name, ledger) -> {
+      net.restoreTwin(name);
+      Branch branch = ledger.config().securities();
+      if (branch == null) {
+        return;
+      }
+      assertThat(view(name).status())
+          .as("%s: %s", name, view(name))
+          .isEqualTo(ActionView.Status.PAID);
+      assertThat(net.health(name).alarms())
+          .as(name)
+          .doesNotContainKeys(
+              Alarm.PAYOUT_HELD,
+              Alarm.PROCEEDS_DIFFER,
+              Alarm.OMNIBUS_MISMATCH,
+              Alarm.CHILD_DIFFERS,
+              Alarm.SUSPENSE,
+              Alarm.NEIGHBOUR_MISBEHAVED);
+      for (Asset asset : List.of(VOUCHER, EURO, SHARE)) {
+        assertThat(held(name, INCOME, asset)).as("%s at %s", asset, name).isZero();
+        Branch tree = ledger.config().branch(asset.tree());
+        if (tree != null && tree.parent() != null) {
+          assertThat(
+                  held(tree.parent().value(), AccountPath.omnibusOf(new LedgerName(name)), asset))
+              .as("%s of %s", asset, name)
+              .isEqualTo(held(name, null, asset));
+        }
+      }
+    });
   }
 }

@@ -1,44 +1,43 @@
 package org.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.CLIENT;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.MAIN;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.protocol.value.ActionId;
-import org.tidewater.protocol.value.ActionTerms;
-import org.tidewater.ledger.view.ActionView;
-import org.tidewater.ledger.view.Alarm;
-import org.tidewater.protocol.value.Amount;
 import org.tidewater.ledger.command.ApprovalRule;
 import org.tidewater.ledger.command.Approving;
-import java.util.ArrayList;
-import org.tidewater.protocol.value.Asset;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CorporateAction;
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.protocol.value.Leg;
-import java.util.List;
-import java.util.Map;
-import org.tidewater.protocol.message.Message;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Rights;
-import org.tidewater.protocol.value.Scope;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
-import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.view.ActionView;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.ActionId;
+import org.tidewater.protocol.value.ActionTerms;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
-
-import static org.tidewater.ledger.TestNetwork.CLIENT;
-import static org.tidewater.ledger.TestNetwork.EURO;
-import static org.tidewater.ledger.TestNetwork.MAIN;
-import static org.tidewater.ledger.TestNetwork.SHARE;
-
-import org.tidewater.ledger.TestNetwork.Handle;
 
 class DividendTest extends ActionFixture {
   @Test
@@ -54,7 +53,19 @@ class DividendTest extends ActionFixture {
 
     assertThat(dividends())
         .isEqualTo(
-            Map.of("alpha main", 188L, "alpha other", 40L, "beta main", 48L, "fund1 main", 66L, "sub main", 25L, "M other", 11L));
+            Map.of(
+                "alpha main",
+                188L,
+                "alpha other",
+                40L,
+                "beta main",
+                48L,
+                "fund1 main",
+                66L,
+                "sub main",
+                25L,
+                "M other",
+                11L));
     // alpha holds 87, which earn 321. Its fund holds 25, which earn 92.
     assertThat(held("alpha", FRACTIONS, EURO)).isEqualTo(321 - 188 - 40 - 92);
     assertThat(held("fund1", FRACTIONS, EURO)).isEqualTo(92 - 66 - 25);
@@ -63,7 +74,8 @@ class DividendTest extends ActionFixture {
     assertThat(held("payer", AGENT, VOUCHER)).isEqualTo(321 + 48);
     assertThat(entitlements("alpha"))
         .containsExactly(
-            new ActionView.Entitlement(AccountPath.omnibusOf(new LedgerName("fund1")), 25, 92, 5, ActionView.Status.PAID),
+            new ActionView.Entitlement(
+                AccountPath.omnibusOf(new LedgerName("fund1")), 25, 92, 5, ActionView.Status.PAID),
             new ActionView.Entitlement(MAIN, 51, 188, 7, ActionView.Status.PAID),
             new ActionView.Entitlement(OTHER, 11, 40, 7, ActionView.Status.PAID));
     assertAllPaid();
@@ -155,13 +167,27 @@ class DividendTest extends ActionFixture {
   void whatIsWrongIsRefusedAndChangesNothing() {
     ActionTerms sound = terms(ID);
     ActionTerms unknown =
-        new ActionTerms(ID, sound.type(), Asset.of("DE0007164600"), EURO, 1, 1, sound.recordMillis(), sound.paymentMillis(), 0);
+        new ActionTerms(
+            ID,
+            sound.type(),
+            Asset.of("DE0007164600"),
+            EURO,
+            1,
+            1,
+            sound.recordMillis(),
+            sound.paymentMillis(),
+            0);
     ActionTerms near =
-        new ActionTerms(ID, sound.type(), SHARE, EURO, 1, 1, net.nowMillis + 14_000, sound.paymentMillis(), 0);
+        new ActionTerms(
+            ID, sound.type(), SHARE, EURO, 1, 1, net.nowMillis + 14_000, sound.paymentMillis(), 0);
     assertRefused(announce(unknown), Refusal.UNKNOWN_INSTRUMENT);
     assertRefused(announce(near), Refusal.RECORD_TIME_TOO_NEAR);
-    assertRefused(net.apply("M", new CorporateAction.Announce(sound, new LedgerName("alpha"))), Refusal.NOT_A_CHILD);
-    assertRefused(net.apply("cust1", new CorporateAction.Announce(sound, new LedgerName("alpha"))), Refusal.NOT_THE_DEPOSITORY);
+    assertRefused(
+        net.apply("M", new CorporateAction.Announce(sound, new LedgerName("alpha"))),
+        Refusal.NOT_A_CHILD);
+    assertRefused(
+        net.apply("cust1", new CorporateAction.Announce(sound, new LedgerName("alpha"))),
+        Refusal.NOT_THE_DEPOSITORY);
     assertRefused(net.apply("M", new CorporateAction.Pay(ID, 370)), Refusal.UNKNOWN_ACTION);
     assertThat(view("M")).isNull();
 
@@ -182,10 +208,13 @@ class DividendTest extends ActionFixture {
     assertThat(net.apply("M", new CorporateAction.Pay(ID, 370))).isEqualTo(Result.DONE);
     assertRefused(net.apply("M", new CorporateAction.Withdraw(ID)), Refusal.ACTION_PAID);
     assertRefused(move("alpha", INCOME, MAIN, VOUCHER, 1), Refusal.INCOME_ACCOUNT);
-    assertRefused(net.submit("M", new Order.Issue(MAIN, new Leg(VOUCHER, new Amount(1)))), Refusal.VOUCHER);
+    assertRefused(
+        net.submit("M", new Order.Issue(MAIN, new Leg(VOUCHER, new Amount(1)))), Refusal.VOUCHER);
     Split cash = Split.of(EURO, new Amount(1), INCOME);
     assertRefused(
-        net.submit("alpha", new Order.Settle(Side.DELIVER, null, cash, net.in(60_000), Scope.NETWORK, 0, null)),
+        net.submit(
+            "alpha",
+            new Order.Settle(Side.DELIVER, null, cash, net.in(60_000), Scope.NETWORK, 0, null)),
         Refusal.INCOME_ACCOUNT);
     assertThat(held("M", null, VOUCHER)).isEqualTo(370);
   }
@@ -222,8 +251,10 @@ class DividendTest extends ActionFixture {
     Revision first = view("alpha").revision();
     net.apply("alpha", new CorporateAction.Correct(ID, OTHER, Amount.ZERO, first));
     assertThat(view("alpha").waitsFor()).isEqualTo(ActionView.Wait.CORRECTION);
-    net.apply("alpha", new CorporateAction.Correct(ID, MAIN, new Amount(100), view("alpha").revision()));
-    assertRefused(net.apply("alpha", new CorporateAction.Confirm(ID, first)), Refusal.REVISION_CONFLICT);
+    net.apply(
+        "alpha", new CorporateAction.Correct(ID, MAIN, new Amount(100), view("alpha").revision()));
+    assertRefused(
+        net.apply("alpha", new CorporateAction.Confirm(ID, first)), Refusal.REVISION_CONFLICT);
     net.apply("alpha", new CorporateAction.Confirm(ID, view("alpha").revision()));
     net.pass(2_000);
     assertThat(dividends()).isEqualTo(Map.of("alpha main", 370L));
@@ -234,25 +265,40 @@ class DividendTest extends ActionFixture {
   void readsAskTheDepositoryWhileProceedsMayBeOnTheirWay() {
     LedgerName custodian = new LedgerName("cust1");
     long startMillis = net.nowMillis;
-    announce(new ActionTerms(ID, ActionTerms.Type.COUPON, SHARE, EURO, 1, 1, startMillis + 20_000, startMillis + 90_000, 0));
+    announce(
+        new ActionTerms(
+            ID,
+            ActionTerms.Type.COUPON,
+            SHARE,
+            EURO,
+            1,
+            1,
+            startMillis + 20_000,
+            startMillis + 90_000,
+            0));
     passUntil(startMillis + 29_000);
     assertThat(net.ledgers.get("alpha").syncTarget(Tree.SECURITIES, null)).isNull();
     passUntil(startMillis + 30_000);
     assertThat(net.ledgers.get("alpha").syncTarget(Tree.SECURITIES, null)).isEqualTo(custodian);
-    assertThat(net.ledgers.get("cust1").syncTarget(Tree.SECURITIES, new LedgerName("alpha"))).isEqualTo(new LedgerName("M"));
+    assertThat(net.ledgers.get("cust1").syncTarget(Tree.SECURITIES, new LedgerName("alpha")))
+        .isEqualTo(new LedgerName("M"));
     payAndWait();
     assertThat(net.ledgers.get("alpha").syncTarget(Tree.SECURITIES, null)).isNull();
   }
 
   @Test
   void announcingAndPayingNeedASecondPersonUnderFourEyes() {
-    net.apply("M", new Approving.SetRule(new ApprovalRule(true, false, false, List.of()), Revision.ANY));
+    net.apply(
+        "M", new Approving.SetRule(new ApprovalRule(true, false, false, List.of()), Revision.ANY));
     assertRefused(announce(terms(ID)), Refusal.AWAITS_APPROVAL);
     assertThat(view("M")).isNull();
 
-    String id = net.ledgers.get("M").proposals().waiting("", net.nowMillis).findFirst().orElseThrow().id();
+    String id =
+        net.ledgers.get("M").proposals().waiting("", net.nowMillis).findFirst().orElseThrow().id();
     Command.Request approval = new Approving.Decide(id, true);
-    assertThat(net.apply("M", new Access.FromFile(new ClientId("second"), Rights.OPERATOR, approval))).isEqualTo(Result.DONE);
+    assertThat(
+            net.apply("M", new Access.FromFile(new ClientId("second"), Rights.OPERATOR, approval)))
+        .isEqualTo(Result.DONE);
     passRecordTime();
     assertRefused(net.apply("M", new CorporateAction.Pay(ID, 1)), Refusal.WRONG_TOTAL);
     assertRefused(net.apply("M", new CorporateAction.Pay(ID, 370)), Refusal.AWAITS_APPROVAL);
@@ -265,7 +311,11 @@ class DividendTest extends ActionFixture {
     net.hold(hop -> hop.from().equals("alpha") && hop.message() instanceof Message.Present);
     announce();
     payAndWait();
-    net.forge("gamma", "cust1", new Message.Present(net.drawSecret().hash(), new Leg(VOUCHER, new Amount(1)), net.in(60_000)));
+    net.forge(
+        "gamma",
+        "cust1",
+        new Message.Present(
+            net.drawSecret().hash(), new Leg(VOUCHER, new Amount(1)), net.in(60_000)));
     net.run();
     assertThat(net.hops).filteredOn(hop -> hop.message() instanceof Message.Present).hasSize(1);
   }
@@ -288,7 +338,9 @@ class DividendTest extends ActionFixture {
     List<Long> paidSoFar = new ArrayList<>();
     net.afterEach =
         name -> {
-          if (name.equals("beta") && view(name).paid() > 0 && !paidSoFar.contains(view(name).paid())) {
+          if (name.equals("beta")
+              && view(name).paid() > 0
+              && !paidSoFar.contains(view(name).paid())) {
             paidSoFar.add(view(name).paid());
             net.restoreTwin(name);
           }
@@ -296,7 +348,10 @@ class DividendTest extends ActionFixture {
     payAndWait();
 
     assertThat(paidSoFar).hasSizeBetween(5, 6);
-    assertThat(dividends().entrySet()).filteredOn(one -> one.getKey().startsWith("beta")).hasSize(accounts).allMatch(one -> one.getValue() == 22);
+    assertThat(dividends().entrySet())
+        .filteredOn(one -> one.getKey().startsWith("beta"))
+        .hasSize(accounts)
+        .allMatch(one -> one.getValue() == 22);
     assertAllPaid();
   }
 }

@@ -1,7 +1,5 @@
 package org.tidewater.ledger.audit;
 
-import org.tidewater.protocol.value.Vouchers;
-
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -9,6 +7,7 @@ import org.tidewater.ledger.audit.ParentStatement.Settlement;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Vouchers;
 import org.tidewater.protocol.wire.MalformedException;
 
 /**
@@ -41,7 +40,10 @@ final class Conservation {
     }
     sequence = posting.sequence();
     Cause cause = posting.cause();
-    boolean isSupply = cause.kind() == Cause.Kind.ISSUE || cause.kind() == Cause.Kind.REDEEM || (cause.kind() == Cause.Kind.INCOME && Vouchers.isOne(posting.asset()));
+    boolean isSupply =
+        cause.kind() == Cause.Kind.ISSUE
+            || cause.kind() == Cause.Kind.REDEEM
+            || (cause.kind() == Cause.Kind.INCOME && Vouchers.isOne(posting.asset()));
     if (cause.parentPosition() > 0 && hasParentFor(posting.asset())) {
       fromParents.merge(posting.asset(), posting.amount(), Conservation::add);
     } else if (cause.receipt() != null && cause.receipt().rebuilt()) {

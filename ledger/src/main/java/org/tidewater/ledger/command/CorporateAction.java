@@ -3,9 +3,9 @@ package org.tidewater.ledger.command;
 import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.MalformedException;
 
 /** An operator's word on a corporate action. Sending one again changes nothing. */

@@ -1,11 +1,10 @@
 package org.tidewater.ledger.command;
 
-import org.tidewater.protocol.message.MessageCodec;
-
 import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.MessageCodec;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Deadline;

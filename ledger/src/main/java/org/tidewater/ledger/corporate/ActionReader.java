@@ -1,25 +1,26 @@
 package org.tidewater.ledger.corporate;
 
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.protocol.value.ActionId;
-import org.tidewater.protocol.value.ActionStage;
-import org.tidewater.ledger.view.ActionView;
 import java.util.ArrayList;
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.ledger.book.Book;
-import org.tidewater.ledger.command.ClientId;
 import java.util.Collection;
-import org.tidewater.ledger.context.Context;
-import org.tidewater.ledger.link.Link;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.config.Role;
-import java.util.stream.Stream;
-
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.view.ActionView;
 import org.tidewater.ledger.view.ActionView.Wait;
+import org.tidewater.protocol.value.ActionId;
+import org.tidewater.protocol.value.ActionStage;
+import org.tidewater.protocol.value.Asset;
 
-/** What may be asked about corporate actions, on the ledger's own thread. Nothing here changes it. */
+/**
+ * What may be asked about corporate actions, on the ledger's own thread. Nothing here changes it.
+ */
 public final class ActionReader {
   /** One page of entitlements looks at no more accounts than this. */
   private static final int MOST_SCANNED = 10_000;
@@ -142,14 +143,19 @@ public final class ActionReader {
   }
 
   /** An action's market claims, in order of client, reference and account, past {@code after}. */
-  public Stream<ActionView.MarketClaim> claims(ActionId id, ActionView.@Nullable MarketClaim after) {
+  public Stream<ActionView.MarketClaim> claims(
+      ActionId id, ActionView.@Nullable MarketClaim after) {
     Distribution one = register.find(id);
-    String key = after == null ? "" : Distribution.keyOf(after.client(), after.reference()) + after.account();
+    String key =
+        after == null
+            ? ""
+            : Distribution.keyOf(after.client(), after.reference()) + after.account();
     return one == null ? Stream.empty() : one.claims.tailMap(key, false).values().stream();
   }
 
   /** Those that one trade in this security owes or is owed. */
-  public List<ActionView.MarketClaim> claimsOf(Asset security, ClientId client, Reference reference) {
+  public List<ActionView.MarketClaim> claimsOf(
+      Asset security, ClientId client, Reference reference) {
     Collection<Distribution> its = register.on(security);
     if (its == null) {
       return List.of();

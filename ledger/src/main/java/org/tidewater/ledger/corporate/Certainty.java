@@ -1,21 +1,20 @@
 package org.tidewater.ledger.corporate;
 
-import org.tidewater.protocol.value.ActionStage;
-import org.tidewater.ledger.view.Alarm;
-import org.tidewater.ledger.book.Book;
-import org.tidewater.ledger.context.Context;
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.ledger.link.Link;
-import org.tidewater.ledger.view.Loss;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.rebuild.Rebuild;
+import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.config.Role;
-
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.view.ActionView.Wait;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.ledger.view.Loss;
+import org.tidewater.protocol.value.ActionStage;
+import org.tidewater.protocol.value.LedgerName;
 
 /**
- * Says whether the positions that these books show can be paid by. A payout is worked out from
- * them alone, so books that have gone back simply pay again, once they are sure of them.
+ * Says whether the positions that these books show can be paid by. A payout is worked out from them
+ * alone, so books that have gone back simply pay again, once they are sure of them.
  */
 record Certainty(Context context, Book book, Rebuild rebuild, Notices notices, Till till) {
   /** Why this ledger's own accounts must wait, or null. */

@@ -1,43 +1,44 @@
 package org.tidewater.ledger.corporate;
 
 import static java.util.Objects.requireNonNull;
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.ledger.view.Alarm;
-import org.tidewater.protocol.value.Amount;
-import org.tidewater.protocol.value.Asset;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.rebuild.Rebuild;
+import org.tidewater.ledger.table.Timers;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.MessageCodec;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
-import java.util.function.Function;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
-import org.tidewater.ledger.link.Link;
-import java.util.List;
-import java.util.Map;
-import org.tidewater.protocol.message.Message;
-import org.tidewater.protocol.message.MessageCodec;
-import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.rebuild.Rebuild;
-import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.Result;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
-import java.util.Set;
-import org.tidewater.ledger.command.Settlement;
-import org.tidewater.ledger.command.Side;
-import org.tidewater.ledger.command.Split;
 import org.tidewater.protocol.value.Ticket;
-import org.tidewater.ledger.table.Timers;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import org.tidewater.protocol.value.Vouchers;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * An institution's part in turning proceeds into cash. Its top ledger sells vouchers to the paying
@@ -78,7 +79,12 @@ final class Collector {
   private long others;
 
   Collector(
-      Context context, Book book, Rebuild rebuild, Notices notices, Till till, OwnInstructions instructions) {
+      Context context,
+      Book book,
+      Rebuild rebuild,
+      Notices notices,
+      Till till,
+      OwnInstructions instructions) {
     this.context = context;
     this.book = book;
     this.rebuild = rebuild;
@@ -129,7 +135,8 @@ final class Collector {
       long held = till.income().balance(voucher);
       long need = Math.min(held, owed.getValue() - till.income().balance(owed.getKey()));
       if (need > 0
-          && asking.values().stream().noneMatch(one -> one.ticket().leg().asset().equals(voucher))) {
+          && asking.values().stream()
+              .noneMatch(one -> one.ticket().leg().asset().equals(voucher))) {
         isAsking &=
             context.nowMillis() >= sellsFromMillis
                 && context.aftermath().unbooked(voucher) == 0
@@ -204,7 +211,8 @@ final class Collector {
   }
 
   private long ticketMillis() {
-    return ATTEMPTS_A_TICKET * context.ladder().longestAttemptMillis() + context.ladder().descentMillis();
+    return ATTEMPTS_A_TICKET * context.ladder().longestAttemptMillis()
+        + context.ladder().descentMillis();
   }
 
   private boolean ask(String reference, Order.Settle order, Secret secret, Leg leg) {
@@ -217,12 +225,15 @@ final class Collector {
     return hasStarted;
   }
 
-  private boolean start(String reference, Order.Settle order, @Nullable Secret secret, HashLock hash) {
+  private boolean start(
+      String reference, Order.Settle order, @Nullable Secret secret, HashLock hash) {
     ByteWriter subject = new ByteWriter().writeString("entropy");
     hash.write(subject);
     long entropy = context.seals().derive(subject, context.hasher()).word0();
     return instructions.start(
-        new Command.Instruct(OwnInstructions.CLIENT, new Reference(reference), order, secret, entropy), hash);
+        new Command.Instruct(
+            OwnInstructions.CLIENT, new Reference(reference), order, secret, entropy),
+        hash);
   }
 
   /** At the paying ledger. It has no tag, so it locks nothing until the seller has. */
@@ -253,7 +264,8 @@ final class Collector {
       if (one.fundsOwed.contains(fund)
           && hashOf(one, fund).equals(ticket.hash())
           && ticket.leg().asset().equals(one.terms().currency())
-          && ticket.leg().amount().units() == one.terms().proceedsOf(one.children.getOrDefault(fund, 0L))
+          && ticket.leg().amount().units()
+              == one.terms().proceedsOf(one.children.getOrDefault(fund, 0L))
           && isNew(ticket)) {
         Order.Settle order =
             new Order.Settle(
@@ -292,7 +304,12 @@ final class Collector {
   /** Books the trades in vouchers that are in suspense. False while a debit waits for its funds. */
   boolean placeStrays() {
     for (HashLock hash : List.copyOf(strays)) {
-      if (place(hash, leg -> Vouchers.isOne(leg.leg().asset()) == leg.isDebit() ? till.incomePath() : PAYING_AGENT)) {
+      if (place(
+          hash,
+          leg ->
+              Vouchers.isOne(leg.leg().asset()) == leg.isDebit()
+                  ? till.incomePath()
+                  : PAYING_AGENT)) {
         strays.remove(hash);
       }
     }
@@ -330,7 +347,8 @@ final class Collector {
     sales = in.readLong();
     others = in.readLong();
     strays.addAll(in.readList(HashLock::read));
-    in.readList(_ -> new Asking((Message.Present) MessageCodec.read(in), in.readLong(), in.readLong()))
+    in.readList(
+            _ -> new Asking((Message.Present) MessageCodec.read(in), in.readLong(), in.readLong()))
         .forEach(one -> asking.put(one.ticket().hash(), one));
   }
 }

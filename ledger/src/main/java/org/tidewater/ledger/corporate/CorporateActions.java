@@ -1,43 +1,43 @@
 package org.tidewater.ledger.corporate;
 
 import static java.util.Objects.requireNonNull;
-import org.tidewater.ledger.book.Account;
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.protocol.value.ActionStage;
-import org.tidewater.ledger.view.Alarm;
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.ledger.book.Book;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.ledger.book.Cause;
+
 import java.util.Collection;
 import java.util.Comparator;
-import org.tidewater.ledger.context.Context;
-import org.tidewater.ledger.command.CorporateAction;
-import org.tidewater.ledger.command.Field;
-import org.tidewater.ledger.table.Frozen;
-import org.tidewater.protocol.value.HashLock;
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.ledger.link.Link;
-import org.tidewater.ledger.link.Links;
 import java.util.List;
 import java.util.Map;
-import org.tidewater.protocol.message.Message;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
-import org.tidewater.ledger.rebuild.Rebuild;
-import org.tidewater.ledger.context.RecordDates;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.Account;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.book.Cause;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.CorporateAction;
+import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.RecordDates;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.link.Links;
+import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.section.Section;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
+import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Timers;
+import org.tidewater.ledger.view.ActionView.Wait;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.ActionStage;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.value.Vouchers;
-
-import org.tidewater.ledger.view.ActionView.Wait;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
 
 /** Where the rest of the ledger meets its corporate actions. With none, each call is one test. */
 public final class CorporateActions implements RecordDates {
@@ -64,8 +64,6 @@ public final class CorporateActions implements RecordDates {
 
   /** From when proceeds may be on their way here. */
   private long syncFromMillis = Timers.NEVER;
-
-  
 
   /** How many payouts waited for an operator at the last look. */
   private long held;
@@ -108,7 +106,8 @@ public final class CorporateActions implements RecordDates {
     Distribution one = register.find(request.id());
     return switch (request) {
       case CorporateAction.Announce announce -> depository.judge(announce);
-      case CorporateAction _ when one == null -> new Result.Refused(Refusal.UNKNOWN_ACTION, Field.ACTION);
+      case CorporateAction _ when one == null ->
+          new Result.Refused(Refusal.UNKNOWN_ACTION, Field.ACTION);
       case CorporateAction.Withdraw _ -> depository.judgeWithdrawal(requireNonNull(one));
       case CorporateAction.Pay pay -> depository.judgePayment(requireNonNull(one), pay.total());
       case CorporateAction.Correct correct -> corrections.judge(requireNonNull(one), correct);
@@ -124,7 +123,8 @@ public final class CorporateActions implements RecordDates {
     Supplier<Distribution> one = () -> requireNonNull(register.find(request.id()));
     switch (request) {
       case CorporateAction.Announce announce -> take(depository.announcement(announce), true);
-      case CorporateAction.Withdraw _ -> take(depository.next(one.get(), ActionStage.WITHDRAWN), true);
+      case CorporateAction.Withdraw _ ->
+          take(depository.next(one.get(), ActionStage.WITHDRAWN), true);
       case CorporateAction.Pay _ -> one.get().isApproved = true;
       case CorporateAction.Correct correct -> corrections.correct(one.get(), correct);
       case CorporateAction.Confirm _ -> corrections.confirm(one.get());
@@ -136,7 +136,8 @@ public final class CorporateActions implements RecordDates {
   private void take(Message.Notice notice, boolean tells) {
     till.open();
     Distribution known = register.find(notice.terms().id());
-    boolean wasRecorded = known != null && !known.hasEnded() && known.stage() != ActionStage.ANNOUNCED;
+    boolean wasRecorded =
+        known != null && !known.hasEnded() && known.stage() != ActionStage.ANNOUNCED;
     Distribution one = notices.take(notice, tells);
     if (one != null) {
       if (context.config().role().isRoot()) {
@@ -190,8 +191,10 @@ public final class CorporateActions implements RecordDates {
       }
     } else if (!isFromParent
         && currency != null
-        && book.omnibusOf(sender.neighbour()).balance(ticket.leg().asset()) >= ticket.leg().amount().units()) {
-      Link next = context.config().role().isRoot() ? depository.payerOf(currency) : notices.parent();
+        && book.omnibusOf(sender.neighbour()).balance(ticket.leg().asset())
+            >= ticket.leg().amount().units()) {
+      Link next =
+          context.config().role().isRoot() ? depository.payerOf(currency) : notices.parent();
       if (next != null && notices.carries(next) && !next.isCongested(context.limits())) {
         next.send(ticket);
       }
@@ -255,7 +258,8 @@ public final class CorporateActions implements RecordDates {
     }
   }
 
-  private void follow(Collection<Distribution> its, Account account, long amount, long balance, Cause cause) {
+  private void follow(
+      Collection<Distribution> its, Account account, long amount, long balance, Cause cause) {
     for (Distribution one : its) {
       boolean isAfter = register.isAfterRecord(one, cause);
       register.change(one, () -> one.positions().posted(account, amount, balance, isAfter));
@@ -353,7 +357,9 @@ public final class CorporateActions implements RecordDates {
         } else {
           dueMillis = Math.min(dueMillis, paymentMillis);
         }
-      } else if (!payout.hasProceeds(one) && notices.parent() != null && !context.config().isFund()) {
+      } else if (!payout.hasProceeds(one)
+          && notices.parent() != null
+          && !context.config().isFund()) {
         syncFromMillis = Math.min(syncFromMillis, paymentMillis - SYNC_LEAD_MILLIS);
       }
     }
@@ -362,7 +368,8 @@ public final class CorporateActions implements RecordDates {
 
   /** Rule 11: proceeds come with no record open, so a read asks for them while they may be due. */
   public @Nullable LedgerName syncTarget(Tree tree) {
-    Link parent = tree == Tree.SECURITIES && context.nowMillis() >= syncFromMillis ? notices.parent() : null;
+    Link parent =
+        tree == Tree.SECURITIES && context.nowMillis() >= syncFromMillis ? notices.parent() : null;
     return parent == null ? null : parent.neighbour();
   }
 
@@ -373,14 +380,13 @@ public final class CorporateActions implements RecordDates {
     }
     boolean isOmnibus = account != null && account.isOmnibus();
     return register.open().stream()
-        .anyMatch(
-            one ->
-                one.isRedone
-                    && assets.test(Vouchers.of(one.terms().currency()))
-                    && (account != null && isOmnibus
-                        ? context.config().role() != Role.INSTITUTION && !one.hasPaid(account.child())
-                        : !payout.hasProceeds(one)
-                            && (account == null || account.contains(till.incomePath()))));
+        .anyMatch(one ->
+            one.isRedone
+                && assets.test(Vouchers.of(one.terms().currency()))
+                && (account != null && isOmnibus
+                    ? context.config().role() != Role.INSTITUTION && !one.hasPaid(account.child())
+                    : !payout.hasProceeds(one)
+                        && (account == null || account.contains(till.incomePath()))));
   }
 
   /** It follows from this state, so clearing alarms does not end it. */

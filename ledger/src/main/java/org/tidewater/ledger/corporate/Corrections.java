@@ -1,16 +1,15 @@
 package org.tidewater.ledger.corporate;
 
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.protocol.value.ActionStage;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.Field;
-import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
-
 import org.tidewater.ledger.view.ActionView.Wait;
+import org.tidewater.protocol.value.ActionStage;
 
 /** An operator's word on positions that the books cannot be sure of. */
 record Corrections(Book book, Register register, Payout payout) {
@@ -20,7 +19,8 @@ record Corrections(Book book, Register register, Payout payout) {
     Refusal unusable = book.has(account) && account.isOmnibus() ? null : book.whyUnusable(account);
     if (unusable != null) {
       return new Result.Refused(unusable, Field.ACCOUNT);
-    } else if (one.positions != null && one.positions.of(book.get(account)) == request.position().units()) {
+    } else if (one.positions != null
+        && one.positions.of(book.get(account)) == request.position().units()) {
       return Result.DONE;
     } else if (!isHeld(one)
         || (account.isOmnibus()
@@ -61,10 +61,13 @@ record Corrections(Book book, Register register, Payout payout) {
         : new Result.Refused(Refusal.REVISION_CONFLICT, Field.ACTION_REVISION);
   }
 
-  /** The payout then waits for a confirmation, so that it does not begin between two corrections. */
+  /**
+   * The payout then waits for a confirmation, so that it does not begin between two corrections.
+   */
   void correct(Distribution one, CorporateAction.Correct request) {
     register.change(
-        one, () -> one.positions().correct(book.get(request.account()), request.position().units()));
+        one,
+        () -> one.positions().correct(book.get(request.account()), request.position().units()));
     one.doubt(Distribution.Doubt.MOVES);
     one.revision = one.revision.next();
   }

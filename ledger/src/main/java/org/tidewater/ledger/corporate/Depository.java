@@ -1,29 +1,29 @@
 package org.tidewater.ledger.corporate;
 
-import org.tidewater.protocol.value.ActionStage;
-import org.tidewater.protocol.value.ActionTerms;
 import java.util.ArrayList;
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.ledger.book.Book;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.ledger.context.Context;
-import org.tidewater.ledger.command.CorporateAction;
-import org.tidewater.ledger.command.Field;
-import org.tidewater.protocol.value.Hasher;
-import org.tidewater.ledger.seal.HolderCode;
-import org.tidewater.ledger.rulebook.Instrument;
-import org.tidewater.ledger.link.Link;
 import java.util.List;
 import java.util.Map;
-import org.tidewater.protocol.message.Message;
-import org.jspecify.annotations.Nullable;
 import java.util.OptionalInt;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.command.CorporateAction;
+import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.rulebook.Instrument;
+import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.ledger.table.Timers;
-import java.util.TreeMap;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.ActionStage;
+import org.tidewater.protocol.value.ActionTerms;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Hasher;
 import org.tidewater.protocol.value.Vouchers;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
 
 /** The depository's part: it announces, records and pays, and seals each notice of that. */
 final class Depository {
@@ -63,7 +63,8 @@ final class Depository {
       return new Result.Refused(Refusal.JUST_LISTED, Field.NONE);
     } else if (listed == null && book.total(terms.security()) == 0) {
       return new Result.Refused(Refusal.UNKNOWN_INSTRUMENT, Field.ISIN);
-    } else if (terms.recordMillis() <= context.nowMillis() + context.ladder().furthestCutoffMillis()) {
+    } else if (terms.recordMillis()
+        <= context.nowMillis() + context.ladder().furthestCutoffMillis()) {
       // An attempt with a later cut-off may have settled already.
       return new Result.Refused(Refusal.RECORD_TIME_TOO_NEAR, Field.RECORD_TIME);
     } else if (notices.children().stream()
@@ -123,7 +124,9 @@ final class Depository {
   }
 
   private OptionalInt payerIn(Message.Notice notice) {
-    return context.seals().open(notice.seal(), subjectOf(notice.terms(), notice.stage()), new Hasher());
+    return context
+        .seals()
+        .open(notice.seal(), subjectOf(notice.terms(), notice.stage()), new Hasher());
   }
 
   private static ByteWriter subjectOf(ActionTerms terms, ActionStage stage) {
@@ -181,11 +184,10 @@ final class Depository {
 
   void write(ByteWriter out) {
     out.writeLong(nextRecordMillis).writeInt(payers.size());
-    payers.forEach(
-        (currency, payer) -> {
-          currency.write(out);
-          out.writeInt(payer.code()).writeLong(payer.paymentMillis());
-        });
+    payers.forEach((currency, payer) -> {
+      currency.write(out);
+      out.writeInt(payer.code()).writeLong(payer.paymentMillis());
+    });
   }
 
   void restore(ByteReader in) {

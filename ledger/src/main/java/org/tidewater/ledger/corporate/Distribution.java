@@ -1,31 +1,32 @@
 package org.tidewater.ledger.corporate;
 
 import static java.util.Objects.requireNonNull;
-import org.tidewater.ledger.command.AccountPath;
+
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Accounts;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Salt;
+import org.tidewater.ledger.view.ActionView;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.MessageCodec;
 import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionStage;
 import org.tidewater.protocol.value.ActionTerms;
-import org.tidewater.ledger.view.ActionView;
-import org.tidewater.ledger.book.Book;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.ledger.command.ClientId;
-import org.tidewater.ledger.table.Frozen;
-import org.tidewater.protocol.value.LedgerName;
-import java.util.List;
-import java.util.Map;
-import org.tidewater.protocol.message.Message;
-import org.tidewater.protocol.message.MessageCodec;
-import java.util.NavigableMap;
-import java.util.NavigableSet;
-import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.Revision;
-import org.tidewater.ledger.table.Salt;
-import org.tidewater.protocol.value.Secret;
-import java.util.TreeMap;
-import java.util.TreeSet;
 
 /** One corporate action, and how far this ledger has got with it. */
 final class Distribution {
@@ -150,11 +151,14 @@ final class Distribution {
 
   Frozen freeze(Accounts names) {
     // Neither changes once it has ended, but for a claim that is added.
-    Map<LedgerName, Long> told = hasEnded() && stage() == ActionStage.DUE ? children : new TreeMap<>(children);
+    Map<LedgerName, Long> told =
+        hasEnded() && stage() == ActionStage.DUE ? children : new TreeMap<>(children);
     List<ActionView.MarketClaim> claimed = List.copyOf(claims.values());
     return Frozen.inOrder(
         Frozen.copyOf(this::writeProgress),
-        out -> out.writeList(told.entrySet(), (one, _) -> one.getKey().write(out.writeLong(one.getValue()))),
+        out ->
+            out.writeList(
+                told.entrySet(), (one, _) -> one.getKey().write(out.writeLong(one.getValue()))),
         out -> out.writeList(claimed, Distribution::writeClaim),
         positions == null ? _ -> {} : positions.freeze(names));
   }

@@ -1,16 +1,16 @@
 package org.tidewater.ledger.corporate;
 
-import org.tidewater.protocol.value.ActionStage;
+import java.util.List;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
+import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.rebuild.Rebuild;
+import org.tidewater.protocol.value.ActionStage;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.ledger.link.Link;
-import java.util.List;
-import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.protocol.value.Secret;
-import org.tidewater.ledger.command.Settlement;
 
 /** Notes the transfers between a fund and its parent that have paid an action, in any books. */
 record FundPayments(

@@ -1,14 +1,16 @@
 package org.tidewater.ledger.corporate;
 
 import org.tidewater.ledger.book.Account;
-import org.tidewater.protocol.value.ActionTerms;
-import org.tidewater.ledger.view.ActionView;
-import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.book.Cause;
+import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.view.ActionView;
+import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.SettlementDate;
 
-/** Lists this ledger's trades that settle on the other side of a record time than they were struck. */
+/**
+ * Lists this ledger's trades that settle on the other side of a record time than they were struck.
+ */
 record MarketClaims(Context context, Register register, OwnInstructions instructions) {
   /** About twenty business days. */
   private static final long DETECTED_MILLIS = 28 * SettlementDate.DAY_MILLIS;
@@ -49,7 +51,9 @@ record MarketClaims(Context context, Register register, OwnInstructions instruct
     }
     SettlementDate date = trade.order().settlesFrom();
     long dueMillis =
-        date.isStated() ? context.rulebook().calendar().opensMillis(date) : trade.instructedMillis();
+        date.isStated()
+            ? context.rulebook().calendar().opensMillis(date)
+            : trade.instructedMillis();
     return !isAfterRecord || dueMillis <= terms.recordMillis();
   }
 }

@@ -1,34 +1,35 @@
 package org.tidewater.ledger.corporate;
 
-import org.tidewater.protocol.value.ActionId;
-import org.tidewater.protocol.value.ActionStage;
-import org.tidewater.ledger.view.Alarm;
-import org.tidewater.protocol.value.Amount;
-import org.tidewater.ledger.config.Branch;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 import java.util.Comparator;
-import org.tidewater.ledger.context.Context;
-import org.tidewater.protocol.value.Dialect;
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.ledger.link.Link;
-import org.tidewater.ledger.link.Links;
 import java.util.List;
 import java.util.Map;
-import org.tidewater.protocol.message.Message;
-import org.tidewater.protocol.message.MessageCodec;
 import java.util.NavigableSet;
-import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.config.Role;
-import org.tidewater.protocol.value.Secret;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.config.Branch;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.link.Links;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.MessageCodec;
+import org.tidewater.protocol.value.ActionId;
+import org.tidewater.protocol.value.ActionStage;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Dialect;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Keeps every child told of each corporate action. A notice is passed on in the entry that takes
- * it, so it is ahead of every settlement from after its record time. Hearing one again does no harm.
+ * it, so it is ahead of every settlement from after its record time. Hearing one again does no
+ * harm.
  */
 final class Notices {
   private static final int SHOWN_BYTES = 256;
@@ -190,18 +191,15 @@ final class Notices {
   }
 
   long heapBytes() {
-    return shown.isEmpty()
-        ? 0
-        : SHOWN_BYTES * shown.values().stream().mapToLong(Map::size).sum();
+    return shown.isEmpty() ? 0 : SHOWN_BYTES * shown.values().stream().mapToLong(Map::size).sum();
   }
 
   void write(ByteWriter out) {
     out.writeList(told, LedgerName::write).writeInt(shown.size());
-    shown.forEach(
-        (child, its) -> {
-          child.write(out);
-          out.writeList(its.values(), MessageCodec::write);
-        });
+    shown.forEach((child, its) -> {
+      child.write(out);
+      out.writeList(its.values(), MessageCodec::write);
+    });
   }
 
   void restore(ByteReader in) {

@@ -1,28 +1,27 @@
 package org.tidewater.ledger.corporate;
 
-import org.tidewater.ledger.book.Account;
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.protocol.value.ActionStage;
-import org.tidewater.ledger.view.Alarm;
 import java.util.ArrayList;
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.ledger.book.Book;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.ledger.context.Context;
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.ledger.link.Link;
 import java.util.List;
 import java.util.Map;
-import org.tidewater.protocol.message.Message;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.tidewater.ledger.config.Role;
-import org.tidewater.ledger.table.Timers;
 import java.util.TreeMap;
-import org.tidewater.protocol.value.Vouchers;
-
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.Account;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.table.Timers;
 import org.tidewater.ledger.view.ActionView.Wait;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.ActionStage;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Vouchers;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
 
 /** Pays each child its share at once, and this ledger's own accounts in a paced pass. */
 final class Payout {
@@ -47,7 +46,12 @@ final class Payout {
   private int steps;
 
   Payout(
-      Context context, Book book, Register register, Notices notices, Till till, Certainty certainty) {
+      Context context,
+      Book book,
+      Register register,
+      Notices notices,
+      Till till,
+      Certainty certainty) {
     this.context = context;
     this.book = book;
     this.register = register;
@@ -56,7 +60,9 @@ final class Payout {
     this.certainty = certainty;
   }
 
-  /** Rule 12 for a corporate action: the same word again changes nothing, and another is an alarm. */
+  /**
+   * Rule 12 for a corporate action: the same word again changes nothing, and another is an alarm.
+   */
   void receive(Message.Proceeds proceeds) {
     Distribution one = register.find(proceeds.action());
     long position = proceeds.position().units();
@@ -80,7 +86,10 @@ final class Payout {
       return;
     } else {
       till.credit(
-          till.income(), voucher, units, Till.causeOf(one, till.incomePath(), context.messagePosition(), 0));
+          till.income(),
+          voucher,
+          units,
+          Till.causeOf(one, till.incomePath(), context.messagePosition(), 0));
     }
     one.toldPosition = position;
   }
@@ -113,7 +122,8 @@ final class Payout {
         }
       }
     }
-    boolean walks = walk(due.stream().filter(one -> one.pass == Distribution.Pass.UNDER_WAY).toList());
+    boolean walks =
+        walk(due.stream().filter(one -> one.pass == Distribution.Pass.UNDER_WAY).toList());
     due.forEach(one -> endIfPaid(one, children));
     if (walks || steps <= 0) {
       nextStepMillis = nowMillis + STEP_MILLIS;
@@ -135,7 +145,8 @@ final class Payout {
       Asset currency = one.terms().currency();
       if (!one.isFunded
           && one.secret == null
-          && (!isInstitution() || till.left(one) <= Math.max(0, spare.getOrDefault(currency, 0L)))) {
+          && (!isInstitution()
+              || till.left(one) <= Math.max(0, spare.getOrDefault(currency, 0L)))) {
         one.isFunded = true;
         spare.merge(currency, -till.left(one), Long::sum);
       }
@@ -227,7 +238,8 @@ final class Payout {
     }
     for (int place = 0; place < shares.length; place++) {
       if (shares[place] > 0) {
-        till.credit(accounts.get(place), asset, shares[place], Till.causeOf(one, paths.get(place), 0, 0));
+        till.credit(
+            accounts.get(place), asset, shares[place], Till.causeOf(one, paths.get(place), 0, 0));
       }
     }
   }

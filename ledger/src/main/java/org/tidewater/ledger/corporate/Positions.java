@@ -1,18 +1,18 @@
 package org.tidewater.ledger.corporate;
 
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Account;
-import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.book.Accounts;
-import org.tidewater.protocol.value.Asset;
 import org.tidewater.ledger.book.Book;
-import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Index;
-import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.table.Row;
 import org.tidewater.ledger.table.RowLayout;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Salt;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.wire.ByteReader;
 
 /**
  * What each account held of one security at one record time. Nothing is copied then: a position is
@@ -119,7 +119,8 @@ final class Positions {
       frozen
           .slots()
           .mapToObj(slot -> new Saved(frozen, slot))
-          .forEach(saved -> names.path((int) saved.get(ACCOUNT)).write(out.writeLong(saved.get(UNITS))));
+          .forEach(
+              saved -> names.path((int) saved.get(ACCOUNT)).write(out.writeLong(saved.get(UNITS))));
     };
   }
 

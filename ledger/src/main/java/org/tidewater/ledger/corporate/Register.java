@@ -1,28 +1,31 @@
 package org.tidewater.ledger.corporate;
 
 import static java.util.Objects.requireNonNull;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Accounts;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.book.Cause;
+import org.tidewater.ledger.book.Receipt;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Timers;
+import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionStage;
 import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Asset;
-import org.tidewater.ledger.book.Book;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.ledger.book.Cause;
-import java.util.Collection;
-import org.tidewater.ledger.context.Context;
-import org.tidewater.ledger.table.Frozen;
-import java.util.List;
-import java.util.Map;
-import org.tidewater.protocol.message.Message;
-import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.book.Receipt;
 import org.tidewater.protocol.value.SettlementDate;
-import org.tidewater.ledger.table.Timers;
-import java.util.TreeMap;
+import org.tidewater.protocol.wire.ByteReader;
 
-/** The corporate actions that a ledger knows, and on which side of each record time a posting falls. */
+/**
+ * The corporate actions that a ledger knows, and on which side of each record time a posting falls.
+ */
 final class Register {
   /** At the depository. Others may keep theirs longer. */
   static final int LIMIT = 10_000;
@@ -119,7 +122,8 @@ final class Register {
     heapBytes -= one.growingBytes();
     if (one.positions != null) {
       followed.computeIfPresent(
-          one.terms().security(), (_, its) -> its.remove(one.id()) != null && its.isEmpty() ? null : its);
+          one.terms().security(),
+          (_, its) -> its.remove(one.id()) != null && its.isEmpty() ? null : its);
     }
     one.positions = null;
     one.claims.clear();
@@ -142,7 +146,9 @@ final class Register {
     tidyMillis = Math.min(tidyMillis, context.nowMillis() + POSITIONS_KEPT_MILLIS);
   }
 
-  /** A neighbour may be rebuilt from as far back as postings are kept, and needs its actions too. */
+  /**
+   * A neighbour may be rebuilt from as far back as postings are kept, and needs its actions too.
+   */
   void tidy() {
     long nowMillis = context.nowMillis();
     if (nowMillis < tidyMillis) {
@@ -152,7 +158,8 @@ final class Register {
       long ageMillis = nowMillis - Math.max(one.endedMillis, one.terms().recordMillis());
       if (one.hasEnded() && ageMillis >= POSITIONS_KEPT_MILLIS) {
         dropPositions(one);
-        if (ageMillis >= context.limits().postingsMillis() && !context.closures().keepsAllPostings()) {
+        if (ageMillis >= context.limits().postingsMillis()
+            && !context.closures().keepsAllPostings()) {
           forgottenMillis = Math.max(forgottenMillis, one.terms().recordMillis());
           remove(one);
         }
@@ -214,7 +221,9 @@ final class Register {
     }
   }
 
-  /** A settlement goes by its cut-off, which is the same at every ledger, and a move by the clock. */
+  /**
+   * A settlement goes by its cut-off, which is the same at every ledger, and a move by the clock.
+   */
   boolean isAfterRecord(Distribution one, Cause cause) {
     Receipt receipt = cause.receipt();
     return receipt != null
@@ -228,9 +237,11 @@ final class Register {
 
   Frozen freeze() {
     Frozen times =
-        Frozen.copyOf(out -> out.writeLongs(latestCutoffMillis, latestMoveMillis, forgottenMillis, tidyMillis));
+        Frozen.copyOf(out ->
+            out.writeLongs(latestCutoffMillis, latestMoveMillis, forgottenMillis, tidyMillis));
     Accounts names = all.isEmpty() ? null : book.frozenAccounts();
-    List<Frozen> each = all.values().stream().map(one -> one.freeze(requireNonNull(names))).toList();
+    List<Frozen> each =
+        all.values().stream().map(one -> one.freeze(requireNonNull(names))).toList();
     return Frozen.inOrder(times, out -> out.writeList(each, Frozen::writeTo));
   }
 

@@ -1,19 +1,20 @@
 package org.tidewater.ledger.corporate;
 
 import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Account;
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.protocol.value.Asset;
 import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.book.Cause;
+import org.tidewater.ledger.book.ResolvedLeg;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Vouchers;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.ledger.book.Cause;
-import org.tidewater.ledger.context.Context;
-import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.command.Refusal;
-import org.tidewater.ledger.book.ResolvedLeg;
-import org.tidewater.ledger.config.Role;
-import org.tidewater.protocol.value.Vouchers;
 
 /** The accounts {@code income}, where proceeds wait to be paid out, and {@code fractions}. */
 final class Till {
@@ -111,7 +112,8 @@ final class Till {
   }
 
   /** It names the action to whoever may see that account. */
-  static Cause causeOf(Distribution one, AccountPath account, long parentPosition, long childPosition) {
+  static Cause causeOf(
+      Distribution one, AccountPath account, long parentPosition, long childPosition) {
     return new Cause(
         Cause.Kind.INCOME,
         new Cause.Origin(OwnInstructions.CLIENT, one.reference, account.depth()),

@@ -1,7 +1,5 @@
 package org.tidewater.ledger.gazette;
 
-import org.tidewater.protocol.value.Vouchers;
-
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,6 +18,7 @@ import org.tidewater.ledger.rulebook.Instrument;
 import org.tidewater.ledger.rulebook.InstrumentList;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Vouchers;
 
 /** Judges what the depository's operator asks to publish. */
 public record Publisher(Context context, Book book, Gazette gazette) {
@@ -89,7 +88,7 @@ public record Publisher(Context context, Book book, Gazette gazette) {
     Map<Long, Instrument> found = new TreeMap<>();
     book.forEachLockedTotal((asset, _) -> {
       if (asset.tree() == Tree.SECURITIES && !Vouchers.isOne(asset)) {
- found.put(asset.stem(), new Instrument(asset, false));
+        found.put(asset.stem(), new Instrument(asset, false));
       }
     });
     return found;

@@ -1,8 +1,5 @@
 package org.tidewater.ledger.intake;
 
-import org.tidewater.ledger.command.CorporateAction;
-import org.tidewater.ledger.corporate.CorporateActions;
-
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -16,12 +13,14 @@ import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.corporate.CorporateActions;
 import org.tidewater.ledger.feed.Feeds;
 import org.tidewater.ledger.gazette.Publisher;
 import org.tidewater.ledger.liquidity.Allocator;

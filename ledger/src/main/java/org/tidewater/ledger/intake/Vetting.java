@@ -1,7 +1,5 @@
 package org.tidewater.ledger.intake;
 
-import org.tidewater.protocol.value.Vouchers;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -49,6 +47,7 @@ import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Ticket;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Vouchers;
 
 /** Checks a new order in full before anything changes. Each check gives a refusal or nothing. */
 public final class Vetting {
@@ -153,12 +152,16 @@ public final class Vetting {
     Split gives = order.gives();
     for (int i = 0; gives != null && i < gives.allocations().size(); i++) {
       if (context.recordDates().isIncome(gives.allocations().get(i).account())) {
-        Field field = gives.asset().tree() == Tree.CASH ? Field.CASH_ACCOUNT : Field.SECURITIES_ACCOUNT;
+        Field field =
+            gives.asset().tree() == Tree.CASH ? Field.CASH_ACCOUNT : Field.SECURITIES_ACCOUNT;
         return Optional.of(Refused.inSplit(Refusal.INCOME_ACCOUNT, field, gives, i));
       }
     }
     Split securities = order.securities();
-    return unless(securities == null || order.cash() == null || !Vouchers.isOne(securities.asset()), Refusal.VOUCHER, Field.ISIN);
+    return unless(
+        securities == null || order.cash() == null || !Vouchers.isOne(securities.asset()),
+        Refusal.VOUCHER,
+        Field.ISIN);
   }
 
   /** Whether the version that it amends, or the allegement that it accepts, has its day already. */
@@ -228,7 +231,8 @@ public final class Vetting {
 
   private Optional<Refused> checkFunds(AccountPath account, Leg leg) {
     return checkListed(leg.asset(), Field.ASSET)
-        .or(() -> unless(!context.recordDates().isIncome(account), Refusal.INCOME_ACCOUNT, Field.FROM))
+        .or(() ->
+            unless(!context.recordDates().isIncome(account), Refusal.INCOME_ACCOUNT, Field.FROM))
         .or(() ->
             unless(
                 ResolvedLeg.of(book.get(account), leg).isFunded(),

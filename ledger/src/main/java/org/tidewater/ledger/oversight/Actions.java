@@ -1,14 +1,11 @@
 package org.tidewater.ledger.oversight;
 
-import org.tidewater.protocol.value.ActionTerms;
-import org.tidewater.ledger.command.CorporateAction;
-import java.time.Instant;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.util.Locale;
@@ -23,6 +20,7 @@ import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Subtree;
@@ -31,6 +29,7 @@ import org.tidewater.ledger.posting.Action.Verb;
 import org.tidewater.ledger.rulebook.Bulletin;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.rulebook.Instrument;
+import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.CurrencyScales;
@@ -118,9 +117,13 @@ public final class Actions {
       case CorporateAction.Announce(var terms, var payer) ->
           plain(Verb.ANNOUNCE_ACTION, word.id(), text(terms) + ", through " + payer);
       case CorporateAction.Withdraw _ -> plain(Verb.WITHDRAW_ACTION, word.id(), "");
-      case CorporateAction.Pay pay -> plain(Verb.PAY_ACTION, word.id(), pay.total() + " minor units");
+      case CorporateAction.Pay pay ->
+          plain(Verb.PAY_ACTION, word.id(), pay.total() + " minor units");
       case CorporateAction.Correct change ->
-          plain(Verb.CORRECT_POSITION, word.id(), change.account() + " held " + change.position() + " units");
+          plain(
+              Verb.CORRECT_POSITION,
+              word.id(),
+              change.account() + " held " + change.position() + " units");
       case CorporateAction.Confirm _ -> plain(Verb.CONFIRM_POSITIONS, word.id(), "");
     };
   }

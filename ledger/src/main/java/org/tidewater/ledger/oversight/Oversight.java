@@ -1,7 +1,5 @@
 package org.tidewater.ledger.oversight;
 
-import org.tidewater.ledger.command.CorporateAction;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.Consumer;
@@ -16,6 +14,7 @@ import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;

@@ -1,7 +1,5 @@
 package org.tidewater.ledger.oversight;
 
-import org.tidewater.ledger.command.CorporateAction;
-
 import java.util.Comparator;
 import java.util.HexFormat;
 import org.tidewater.ledger.command.Access;
@@ -9,6 +7,7 @@ import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CommandCodec;
+import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.OrderCodec;
 import org.tidewater.ledger.command.Rights;
@@ -102,7 +101,9 @@ public record Proposal(
 
   /** Such a request has a new id each time that it waits, or an old approval would serve again. */
   static boolean canBeAskedAgain(Command.Request request) {
-    return request instanceof Carding.Add || request instanceof Approving.SetRule || request instanceof CorporateAction;
+    return request instanceof Carding.Add
+        || request instanceof Approving.SetRule
+        || request instanceof CorporateAction;
   }
 
   boolean isAskedBy(Command.Request other) {

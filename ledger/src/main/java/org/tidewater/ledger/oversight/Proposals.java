@@ -1,7 +1,5 @@
 package org.tidewater.ledger.oversight;
 
-import org.tidewater.ledger.command.CorporateAction;
-
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +18,7 @@ import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CommandCodec;
+import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
@@ -140,7 +139,8 @@ public final class Proposals {
       case Command.Instruct sent -> move(sent.client(), sent.reference());
       case Command.Invalid item -> move(item.client(), item.reference());
       case Access.Issue _ -> byDigest.get(Proposal.idOf(request));
-      case Carding.Add _, Approving.SetRule _, CorporateAction _ -> waitingByRequest.get(Proposal.idOf(request));
+      case Carding.Add _, Approving.SetRule _, CorporateAction _ ->
+          waitingByRequest.get(Proposal.idOf(request));
       default -> null;
     };
   }

@@ -251,11 +251,15 @@ final class Deposer {
     LongUnaryOperator renumbered = renumbering.of(link.neighbour());
     AccountPath omnibus = AccountPath.omnibusOf(link.neighbour());
     // Proceeds are no settlement: rebuilt books work them out again.
-    ToLongFunction<JournalLine.Posting> position = posting -> posting.cause().kind() == Cause.Kind.INCOME ? 0 : toChild
-                ? (posting.account().equals(omnibus)
-                    ? renumbered.applyAsLong(posting.cause().childPosition())
-                    : 0)
-                : positionAbove(posting);
+    ToLongFunction<JournalLine.Posting> position =
+        posting ->
+            posting.cause().kind() == Cause.Kind.INCOME
+                ? 0
+                : toChild
+                    ? (posting.account().equals(omnibus)
+                        ? renumbered.applyAsLong(posting.cause().childPosition())
+                        : 0)
+                    : positionAbove(posting);
     suspense
         .unposted()
         .filter(posting -> position.applyAsLong(posting) > request.since())

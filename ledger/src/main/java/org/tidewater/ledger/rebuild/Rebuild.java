@@ -544,13 +544,17 @@ public final class Rebuild {
         || (asker != null && doubts.concern(asker, asset -> asset.tree() == tree));
   }
 
-  /** Whether a child's omnibus, or with null an own account, may lack a settlement of this asset. */
+  /**
+   * Whether a child's omnibus, or with null an own account, may lack a settlement of this asset.
+   */
   public boolean mayLackLegOf(@Nullable LedgerName child, Asset asset) {
     AccountPath account = child == null ? null : AccountPath.omnibusOf(child);
     return whyUnreadable(account, asset::equals) != null
         || workings.holdsMatchOf(child)
         || (context.aftermath().unbooked(asset) != 0
-            && suspense.unposted().anyMatch(leg -> leg.account().equals(account) && leg.asset().equals(asset)));
+            && suspense
+                .unposted()
+                .anyMatch(leg -> leg.account().equals(account) && leg.asset().equals(asset)));
   }
 
   /** The same for a settlement that was decided here, and that only an absent ledger may know. */

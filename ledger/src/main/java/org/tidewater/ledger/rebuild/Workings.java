@@ -1,14 +1,13 @@
 package org.tidewater.ledger.rebuild;
 
-import java.util.List;
-import org.tidewater.protocol.message.Message;
-
 import java.util.Collection;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.relay.Relay;
+import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;

@@ -1,7 +1,6 @@
 package org.tidewater.ledger.relay;
 
 import static java.util.Objects.requireNonNull;
-import org.tidewater.protocol.value.Vouchers;
 
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
@@ -24,6 +23,7 @@ import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Vouchers;
 
 /**
  * The way down a relay: it changes and ends records on the word from above, and tells their
@@ -146,7 +146,9 @@ public final class Descent {
     }
   }
 
-  /** After a rebuild, one end of a link may have yet to book a corporate action's vouchers again. */
+  /**
+   * After a rebuild, one end of a link may have yet to book a corporate action's vouchers again.
+   */
   private boolean mayLag(Asset asset) {
     return Vouchers.isOne(asset) && requireNonNull(gate.parent()).restarts() > 0;
   }

@@ -1,9 +1,8 @@
 package org.tidewater.ledger.relay;
 
-import java.util.List;
-
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;

@@ -1,9 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.corporate.CorporateActions;
-import org.tidewater.ledger.intake.OwnDesk;
-import org.tidewater.ledger.corporate.OwnInstructions;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -31,6 +27,8 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
 import org.tidewater.ledger.context.Sweeps;
+import org.tidewater.ledger.corporate.CorporateActions;
+import org.tidewater.ledger.corporate.OwnInstructions;
 import org.tidewater.ledger.feed.Feeds;
 import org.tidewater.ledger.funding.InstructionClaimants;
 import org.tidewater.ledger.funding.Readiness;
@@ -47,6 +45,7 @@ import org.tidewater.ledger.intake.Amendments;
 import org.tidewater.ledger.intake.Controls;
 import org.tidewater.ledger.intake.Dispatch;
 import org.tidewater.ledger.intake.Intake;
+import org.tidewater.ledger.intake.OwnDesk;
 import org.tidewater.ledger.intake.PastRefusals;
 import org.tidewater.ledger.intake.Reception;
 import org.tidewater.ledger.intake.References;
@@ -302,9 +301,9 @@ public final class Parties {
             journal,
             restrictions,
             roster,
- publisher,
- actions,
- rebuild,
+            publisher,
+            actions,
+            rebuild,
             claims,
             counterparties,
             credentials,

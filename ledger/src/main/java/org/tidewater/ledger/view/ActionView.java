@@ -1,14 +1,14 @@
 package org.tidewater.ledger.view;
 
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.protocol.value.ActionId;
-import org.tidewater.protocol.value.ActionTerms;
-import org.tidewater.ledger.command.ClientId;
-import org.tidewater.protocol.value.LedgerName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.protocol.value.ActionId;
+import org.tidewater.protocol.value.ActionTerms;
+import org.tidewater.protocol.value.LedgerName;
 
 /**
  * A corporate action as one ledger has it. All from {@code position} on is the whole ledger's, and

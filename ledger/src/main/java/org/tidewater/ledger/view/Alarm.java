@@ -47,7 +47,9 @@ public enum Alarm {
   UNPROVED_START,
   /** A corporate action is due, and waits for an operator here or at a child. */
   PAYOUT_HELD,
-  /** After a loss, a corporate action's terms or positions differ from those that it was paid by. */
+  /**
+   * After a loss, a corporate action's terms or positions differ from those that it was paid by.
+   */
   PROCEEDS_DIFFER,
   /** Vouchers were presented here, and the account {@code paying-agent} could not pay for them. */
   PAYING_AGENT_SHORT;

@@ -1,18 +1,17 @@
 package org.tidewater.protocol.message;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionStage;
 import org.tidewater.protocol.value.ActionTerms;
-import org.tidewater.protocol.value.Deadline;
-
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.CardKey;
 import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Envelope;

@@ -1,11 +1,5 @@
 package org.tidewater.protocol.message;
 
-import org.tidewater.protocol.value.ActionId;
-import org.tidewater.protocol.value.ActionStage;
-import org.tidewater.protocol.value.ActionTerms;
-import org.tidewater.protocol.value.Amount;
-import org.tidewater.protocol.value.Deadline;
-
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.tidewater.protocol.message.Message.Claim;
@@ -22,11 +16,16 @@ import org.tidewater.protocol.message.Message.Unwanted;
 import org.tidewater.protocol.message.Message.Wanted;
 import org.tidewater.protocol.message.Message.Watermark;
 import org.tidewater.protocol.message.Message.Withdraw;
+import org.tidewater.protocol.value.ActionId;
+import org.tidewater.protocol.value.ActionStage;
+import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Address;
+import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.CardKey;
 import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Envelope;
 import org.tidewater.protocol.value.HashLock;
@@ -52,8 +51,8 @@ public final class MessageCodec {
   /** The size of each type of message, by its tag, or 0 where there is none. */
   private static final int[] BYTES = {
     0, 59, 33, 33, 41, 75, 50, 42, 41, 51, 43, 34, 34, 42, 9, 6, 5, 13, 67, 83, 49, 5, 3, 0, 0, 0,
-    0, 0, 2, 6, 9, 9, 161, 1, 0, 41, 41, 1, 59, 53, 54, 79, 57, 57, 0, 81, 9, 5, 10, 9, 17, 9, 0, 0, 0,
-    0, 34, 41, 161, 10, 67, 521
+    0, 0, 2, 6, 9, 9, 161, 1, 0, 41, 41, 1, 59, 53, 54, 79, 57, 57, 0, 81, 9, 5, 10, 9, 17, 9, 0, 0,
+    0, 0, 34, 41, 161, 10, 67, 521
   };
 
   /** Added to the tag of a message that ends with its via, its seal, its memo or its scope. */
@@ -345,7 +344,9 @@ public final class MessageCodec {
       case 60 -> readRestated(in, hasher, true, marked);
       case 46 -> new Message.Echo(Asset.read(in));
       case 39 -> readSeek(in);
-      case 41 -> new Message.Notice(ActionTerms.read(in), in.readEnum(ActionStage.values()), Seal.read(in));
+      case 41 ->
+          new Message.Notice(
+              ActionTerms.read(in), in.readEnum(ActionStage.values()), Seal.read(in));
       case 42 -> new Message.Proceeds(ActionId.read(in), Amount.read(in), Secret.read(in));
       case 43 -> new Message.Present(HashLock.read(in), Leg.read(in), Deadline.read(in));
       case 40 -> {

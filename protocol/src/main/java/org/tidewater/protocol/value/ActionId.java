@@ -1,10 +1,10 @@
 package org.tidewater.protocol.value;
 
-import java.util.Arrays;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
-import java.nio.charset.StandardCharsets;
 
 /** The depository's name for a corporate action, packed so that every name has one size. */
 public record ActionId(long high, long low) implements Comparable<ActionId> {

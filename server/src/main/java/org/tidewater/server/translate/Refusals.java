@@ -214,7 +214,14 @@ public final class Refusals {
       case SUSPENSE_ACCOUNT, INCOME_ACCOUNT, VOUCHER -> ErrorCode.INVALID_VALUE;
       case UNKNOWN_ACTION -> ErrorCode.NOT_FOUND;
       case ACTION_CONFLICT -> ErrorCode.REFERENCE_CONFLICT;
-      case RECORD_TIME_TOO_NEAR, TOO_MANY_ACTIONS, NOT_RECORDED, WRONG_TOTAL, ACTION_PAID, ACTION_WITHDRAWN, PAYOUT_NOT_HELD -> ErrorCode.INVALID_VALUE;
+      case RECORD_TIME_TOO_NEAR,
+          TOO_MANY_ACTIONS,
+          NOT_RECORDED,
+          WRONG_TOTAL,
+          ACTION_PAID,
+          ACTION_WITHDRAWN,
+          PAYOUT_NOT_HELD ->
+          ErrorCode.INVALID_VALUE;
       case PROCEEDS_TO_COME -> ErrorCode.IN_SUSPENSE;
       case NOT_A_CHILD -> ErrorCode.NOT_A_CHILD;
       // The server draws the secret, so a bad one is no fault of the client's.
