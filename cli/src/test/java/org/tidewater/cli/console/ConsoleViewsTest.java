@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 import org.tidewater.api.client.BalanceRequest;
@@ -290,19 +291,40 @@ class ConsoleViewsTest extends ConsoleFixture {
     assertThat(overdue).isNotEmpty();
     for (String reference : overdue) {
       browser.click("#instructions", reference);
-      browser.sees("#detail", reference, "Overdue", "Cut-off", "Rung");
-      // The ledger says which it is, so that a page that wrongly calls it decided fails.
-      Waiting waiting =
-          live.client(ALDER).desk().lookUp(reference, Consistency.AS_IT_STANDS).join().waiting();
-      if (waiting.legToCome() == null) {
-        browser.sees("#detail", "Overdue", "As they stand", "Cut-off", "Rung", "Locked for");
-        assertThat(browser.text("#detail")).doesNotContain("leg is still to come");
+      // The cash leg may come at any moment, so the page and the ledger are read again together.
+      browser.eventually(() -> assertDetailOfOverdue(reference));
+      if (legToCome(reference) == null) {
         return true;
       }
-      browser.sees("#detail", "leg is still to come");
-      browser.eventually(() -> assertThat(browser.text("#detail")).doesNotContain("As they stand"));
     }
     return false;
+  }
+
+  /** The ledger says which it is, so that a page that wrongly calls it decided fails. */
+  private static void assertDetailOfOverdue(String reference) {
+    Waiting.Leg toCome = legToCome(reference);
+    String detail = browser.text("#detail");
+    if (toCome == null) {
+      assertThat(detail)
+          .containsSubsequence(
+              reference, "Overdue", "As they stand", "Cut-off", "Rung", "Locked for")
+          .doesNotContain("Settled", "leg is still to come");
+    } else {
+      // Only the custodian is cut off, and a fresh look-up takes the booked cash as proof.
+      assertThat(detail)
+          .containsSubsequence(
+              reference, "Settled", "securities leg is still to come", "overdue", "Cut-off", "Rung")
+          .doesNotContain("As they stand");
+    }
+  }
+
+  private static Waiting.@Nullable Leg legToCome(String reference) {
+    return live.client(ALDER)
+        .desk()
+        .lookUp(reference, Consistency.AS_IT_STANDS)
+        .join()
+        .waiting()
+        .legToCome();
   }
 
   private static void resume(List<NodeProcess> processes) throws IOException {
