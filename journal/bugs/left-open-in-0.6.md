@@ -5,7 +5,6 @@ Each is open, and none has a test yet.
 | Fault | How it is known | Cause | A way to mend it |
 |---|---|---|---|
 | A counterparty on 0.5.0 stays matched | Seen. Its cancel was not tried | That release heeds a denial only after its own cancel | None but its upgrade |
-| `bench --no-ids` calls a right swap half done | Seen: `small`, seed 596950347, 150 a second for 30 s, with `--cut-site`. The balances fit the swap | Two trades had equal terms. One's seller was refused, so the other's seller settled with its buyer | Compare counts of equal trades, not each pair |
 | A large upload holds up its ledger's other trades | Seen once: 9.2 s, beside 100,000 messages on four loaded cores, before notes went by deadline | Not traced | |
 
 Smaller ones:

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tidewater.harness.replay.FinalAnswer;
 import org.tidewater.harness.replay.FinalAnswers;
+import org.tidewater.harness.replay.Pairing;
 import org.tidewater.harness.replay.TradeSide;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Trades;
@@ -28,11 +29,17 @@ import org.tidewater.protocol.value.LedgerName;
 public final class Audit {
   private static final int[] NONE = {};
 
+  /** All that two instructions with no common id must agree on. */
+  private record Terms(
+      LedgerName seller, LedgerName buyer, Asset isin, long quantity, Asset currency, long amount) {}
+
   private final Workload workload;
+  private final Pairing pairing;
   private final FinalAnswers answers;
   private final List<Books> books;
 
-  private Audit(Workload workload, FinalAnswers answers, List<Books> books) {
+  private Audit(Workload workload, Pairing pairing, FinalAnswers answers, List<Books> books) {
+    this.pairing = pairing;
     this.workload = workload;
     this.answers = answers;
     this.books = books;
@@ -40,15 +47,15 @@ public final class Audit {
 
   /** The workload's holdings must be all that the network held before the replay. */
   public static List<Check> of(Workload workload, FinalAnswers answers, List<Books> books) {
-    return checks(new Audit(workload, answers, books), _ -> false);
+    return checks(new Audit(workload, Pairing.BY_TICKET, answers, books), _ -> false);
   }
 
   /**
    * The same, but a party that was told late at an excused time counts only in that check's name.
    */
   public static List<Check> excusingLateness(
-      LongPredicate excused, Workload workload, FinalAnswers answers, List<Books> books) {
-    return checks(new Audit(workload, answers, books), excused);
+      LongPredicate excused, Workload workload, Pairing pairing, FinalAnswers answers, List<Books> books) {
+    return checks(new Audit(workload, pairing, answers, books), excused);
   }
 
   private static List<Check> checks(Audit audit, LongPredicate excused) {
@@ -69,10 +76,14 @@ public final class Audit {
 
   private Check neverOneLeg() {
     Check check = new Check("no trade is half done");
+    Map<Object, Integer> excess = new HashMap<>();
+    IntStream.range(0, workload.trades().size())
+        .filter(index -> excessOfSales(index) != 0)
+        .forEach(index -> excess.merge(partnersOf(index), excessOfSales(index), Integer::sum));
     for (int index = 0; index < workload.trades().size(); index++) {
       FinalAnswer seller = answers.answer(index, TradeSide.SELLER);
       FinalAnswer buyer = answers.answer(index, TradeSide.BUYER);
-      if ((seller == FinalAnswer.SETTLED) != (buyer == FinalAnswer.SETTLED)) {
+      if (excessOfSales(index) != 0 && excess.getOrDefault(partnersOf(index), 0) != 0) {
         check.fail(
             workload.trades().id(index)
                 + ": the seller's answer is "
@@ -84,6 +95,21 @@ public final class Audit {
       }
     }
     return check;
+  }
+
+  private int excessOfSales(int index) {
+    return Boolean.compare(
+        answers.isSettled(index, TradeSide.SELLER), answers.isSettled(index, TradeSide.BUYER));
+  }
+
+  /** Equal for the trades whose sides may have settled with each other. */
+  private Object partnersOf(int index) {
+    Trade trade = workload.trades().get(index);
+    LedgerName seller = trade.seller().ledger();
+    LedgerName buyer = trade.buyer().ledger();
+    return pairing == Pairing.WITHOUT_IDS && !workload.topology().scope(seller, buyer).isInternal()
+        ? new Terms(seller, buyer, trade.isin(), trade.quantity(), trade.currency(), trade.amount())
+        : index;
   }
 
   private Check told(LongPredicate excused) {
@@ -118,8 +144,8 @@ public final class Audit {
     Holdings holdings = workload.holdings();
     Trades trades = workload.trades();
     Map<LedgerName, int[]> opening = byLedger(IntStream.range(0, holdings.size()), holdings::key);
-    Map<LedgerName, int[]> sales = byLedger(settled(), trades::sellerShares);
-    Map<LedgerName, int[]> purchases = byLedger(settled(), trades::buyerCash);
+    Map<LedgerName, int[]> sales = byLedger(settled(TradeSide.SELLER), trades::sellerShares);
+    Map<LedgerName, int[]> purchases = byLedger(settled(TradeSide.BUYER), trades::buyerCash);
     Check check = new Check("every balance is its opening balance plus its settled trades");
     books.parallelStream()
         .forEach(ledger -> {
@@ -143,8 +169,8 @@ public final class Audit {
     return check;
   }
 
-  private IntStream settled() {
-    return IntStream.range(0, workload.trades().size()).filter(answers::isSettled);
+  private IntStream settled(TradeSide party) {
+    return IntStream.range(0, workload.trades().size()).filter(index -> answers.isSettled(index, party));
   }
 
   private Map<LedgerName, int[]> byLedger(IntStream indexes, IntToLongFunction key) {

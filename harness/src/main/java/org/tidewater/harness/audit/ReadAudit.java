@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.tidewater.harness.replay.FinalAnswers;
+import org.tidewater.harness.replay.Pairing;
 import org.tidewater.harness.replay.TradeSide;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
@@ -30,17 +31,19 @@ public final class ReadAudit {
   }
 
   /** The workload's holdings must be all that the network held before the replay. */
-  public static Check of(Workload workload, FinalAnswers answers, List<TimedRead> readings) {
+  public static Check of(Workload workload, Pairing pairing, FinalAnswers answers, List<TimedRead> readings) {
     ReadAudit audit = new ReadAudit(readings);
     workload
         .holdings()
         .forEach(held -> audit.at(held.position(), subject -> subject.opening += held.amount()));
     for (int index = 0; index < workload.trades().size(); index++) {
-      if (answers.isSettled(index)) {
-        audit.book(
-            workload.trades().get(index),
-            answers.millis(index, TradeSide.SELLER),
-            answers.millis(index, TradeSide.BUYER));
+      for (TradeSide party : TradeSide.values()) {
+        if (answers.isSettled(index, party)) {
+          Trade trade = workload.trades().get(index);
+          // With no id, a seller may settle with another trade's buyer, before its own has come.
+          TradeSide last = pairing == Pairing.WITHOUT_IDS ? party : TradeSide.BUYER;
+          audit.book(trade, party, last.atMillis(trade), answers.millis(index, party));
+        }
       }
     }
     Check check = new Check("every balance read was answered, and was fresh");
@@ -51,12 +54,14 @@ public final class ReadAudit {
     return check;
   }
 
-  private void book(Trade trade, long sellerTold, long buyerTold) {
-    long from = trade.buyerAtMillis();
-    at(trade.sellerShares(), subject -> subject.debits.add(trade.quantity(), from, sellerTold));
-    at(trade.sellerCash(), subject -> subject.credits.add(trade.amount(), from, sellerTold));
-    at(trade.buyerShares(), subject -> subject.credits.add(trade.quantity(), from, buyerTold));
-    at(trade.buyerCash(), subject -> subject.debits.add(trade.amount(), from, buyerTold));
+  private void book(Trade trade, TradeSide party, long from, long told) {
+    if (party == TradeSide.SELLER) {
+      at(trade.sellerShares(), subject -> subject.debits.add(trade.quantity(), from, told));
+      at(trade.sellerCash(), subject -> subject.credits.add(trade.amount(), from, told));
+    } else {
+      at(trade.buyerShares(), subject -> subject.credits.add(trade.quantity(), from, told));
+      at(trade.buyerCash(), subject -> subject.debits.add(trade.amount(), from, told));
+    }
   }
 
   private void at(AssetPosition leaf, Consumer<Subject> change) {

@@ -67,8 +67,11 @@ public final class FinalAnswers {
 
   /** Whether both parties were told that it settled. */
   public boolean isSettled(int trade) {
-    return answer(trade, TradeSide.SELLER) == FinalAnswer.SETTLED
-        && answer(trade, TradeSide.BUYER) == FinalAnswer.SETTLED;
+    return isSettled(trade, TradeSide.SELLER) && isSettled(trade, TradeSide.BUYER);
+  }
+
+  public boolean isSettled(int trade, TradeSide party) {
+    return answer(trade, party) == FinalAnswer.SETTLED;
   }
 
   /** Whether both parties' instructions were taken, and then expired. */

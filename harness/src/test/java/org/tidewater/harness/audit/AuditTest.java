@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.tidewater.harness.audit.Books.Line;
 import org.tidewater.harness.replay.FinalAnswer;
 import org.tidewater.harness.replay.FinalAnswers;
+import org.tidewater.harness.replay.Pairing;
 import org.tidewater.harness.replay.TradeSide;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Workload;
@@ -87,6 +88,27 @@ class AuditTest {
     assertThat(failures()).contains("no trade is half done");
   }
 
+  @ParameterizedTest
+  @CsvSource({"WITHOUT_IDS, 4, true", "WITHOUT_IDS, 3, false", "BY_NAME, 4, false"})
+  void oneTradesSellerMaySettleWithAnothersBuyerOnlyOnEqualTermsWithNoIds(
+      Pairing pairing, long otherQuantity, boolean holds) {
+    Workload two =
+        Workloads.of(
+            List.of(shares("a", 10), cash("b", 10)),
+            sale("a", "b", 4, 100),
+            sale("a", "b", otherQuantity, 100));
+    FinalAnswers swapped = new FinalAnswers(2);
+    swapped.tell(0, TradeSide.SELLER, FinalAnswer.REFUSED, 10);
+    swapped.tell(0, TradeSide.BUYER, FinalAnswer.SETTLED, 150);
+    swapped.tell(1, TradeSide.SELLER, FinalAnswer.SETTLED, 150);
+    swapped.tell(1, TradeSide.BUYER, FinalAnswer.REFUNDED, 13_000);
+
+    List<Check> checks = Audit.excusingLateness(_ -> false, two, pairing, swapped, books());
+
+    assertThat(checks.getFirst().holds()).as(checks.getFirst().name()).isEqualTo(holds);
+    assertThat(checks.stream().allMatch(Check::holds)).isEqualTo(holds);
+  }
+
   @Test
   void catchesAChangedAnswer() {
     tell(FinalAnswer.SETTLED, FinalAnswer.SETTLED, 150);
@@ -103,9 +125,9 @@ class AuditTest {
   @Test
   void excusesALateAnswerOnlyAtAnExcusedTime() {
     tell(FinalAnswer.SETTLED, FinalAnswer.SETTLED, 20_001);
-    assertThat(Audit.excusingLateness(told -> told <= 20_001, workload, answers, books()))
+    assertThat(Audit.excusingLateness(told -> told <= 20_001, workload, Pairing.BY_TICKET, answers, books()))
         .allMatch(Check::holds);
-    assertThat(Audit.excusingLateness(told -> told <= 20_000, workload, answers, books()))
+    assertThat(Audit.excusingLateness(told -> told <= 20_000, workload, Pairing.BY_TICKET, answers, books()))
         .anyMatch(check -> !check.holds());
   }
 
@@ -177,7 +199,7 @@ class AuditTest {
     AssetPosition cash = workload.trades().getFirst().buyerCash();
     TimedRead reading = new TimedRead(cash, sentMillis, sentMillis, answeredMillis, balance);
 
-    assertThat(ReadAudit.of(workload, answers, List.of(reading)).holds()).isEqualTo(holds);
+    assertThat(ReadAudit.of(workload, Pairing.BY_TICKET, answers, List.of(reading)).holds()).isEqualTo(holds);
   }
 
   private ReplayFigures figures() {

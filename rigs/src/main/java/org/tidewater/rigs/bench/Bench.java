@@ -249,7 +249,7 @@ public final class Bench {
     Future<List<Check>> auditing =
         beside(
             "audit",
-            () -> Audit.excusingLateness(scenario::excusesLateness, opening, answers, books));
+            () -> Audit.excusingLateness(scenario::excusesLateness, opening, pairing, answers, books));
     results.writeBooks(workload, books);
     result(writing);
 
@@ -267,7 +267,7 @@ public final class Bench {
     Burst.of(trades, answers).ifPresent(burst -> otherWaits.add("Burst:    " + burst));
     List<Check> checks = new ArrayList<>(result(auditing));
     if (probes.readsPerSecond() > 0) {
-      checks.add(ReadAudit.of(opening, answers, replayed.readings()));
+      checks.add(ReadAudit.of(opening, pairing, answers, replayed.readings()));
       WaitTimes waits = new WaitTimes(replayed.readings());
       otherWaits.add("Reads:    %s, over %d fresh balance reads".formatted(waits, waits.count()));
     }
