@@ -37,6 +37,8 @@ The first claim still takes the legs if nobody has the code: the parent that saw
 Keeping the parent's via, to give it back unchanged, would close the case of two losses. No mark can close the rest. One that is kept so many hops up is erased by a loss of one more ledger. Only the secret and the cut-off reach every witness, and the taker chooses neither: a ticket's secret is older than the taker, and after READY the cash root picks the cut-off.
 The two histories then leave the same bytes at every ledger, and only the desk knows which purchase it cancelled. Its claim is its word, as an allocation by the operator would be.
 
+So this has no fix. Take two histories in which the institution and that parent lose the same span. In one, purchase A settles. In the other, A is cancelled and B settles under the same ticket. After the loss every ledger holds the same bytes in both, and A's claim is the same request. It must get the same answer: `settled` is wrong in the second history, and a refusal is wrong in the first. An answer of "unknown" only moves the choice to an operator, who must ask the same desk.
+
 ## Tests
 
 `ClaimTest.norDoesItIfItIsClaimedFirst`, `norIfItsOwnLedgerDecidedTheTrade` and `norOnceItsBankHasBeenRebuiltFromIt`. `norIfItsBankIsLostWithIt` is expected to fail.

@@ -15,11 +15,19 @@ The custodian was waiting for its parent to show that nothing was lost. The pare
 
 ## Fix
 
-Books that hold back a refund for that parent now fall behind when it asks, and the two are rebuilt together. Right books do so too, if a child's lock came in the first seconds of their wait.
+A lost parent can prove nothing, so books that wait for it do not answer it. They stay as they were, serving no client and holding back their refusals. Their operator vouches for the disks, or rebuilds the ledger together with its parent.
 
-It is still open if the child sends its lock again only after the parent has asked. The custodian then has no sign that its books are old.
-Every ledger that is waiting for a lost parent could fall behind. That should close it, but would force a rebuild on all the right books that restarted in the same outage. It has not been tried.
+The wait begins with the start, but the log says so only a second later. A parent that was already being rebuilt asked within that second, and was answered. The leader now keeps silent until the log has it.
+
+Books whose link to that parent is not open still answer. They date from this very rebuild, as when both roots are lost and one is ready first.
+
+| Option | Verdict |
+|---|---|
+| Fall behind if a refund is being held back | The first fix. It [set back a root that was right](rebuilt-bank-differs.md). It missed a child that sent its lock again only after the parent had asked. It also missed the ledger's own instructions, which could expire though they had settled |
+| Keep the doubt until the rebuilt parent has compared the link | That parent may learn of the settlement later, from a child that was absent |
+| Every ledger that waits for a lost parent falls behind | Safe, but after a power cut it forces a rebuild and a new epoch on right books, even on the other root |
+| **Keep silent, and let the operator say** | Chosen. Right books lose nothing, and need one vouch that they did not need before |
 
 ## Test
 
-`OldBooksRefusalsTest.norIfTheParentIsLostToo`. `norIfTheChildIsAwayUntilThatParentIsRebuilt` is expected to fail.
+`OldBooksRefusalsTest.norIfTheParentIsLostToo`, `norIfTheChildIsAwayUntilThatParentIsRebuilt`, and `RestoredTogetherTest.oldDisksThatStartWhileTheirParentIsRebuiltAreNotProvedByIt`.

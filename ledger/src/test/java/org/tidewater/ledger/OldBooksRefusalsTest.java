@@ -5,8 +5,6 @@ import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Status;
@@ -45,9 +43,6 @@ class OldBooksRefusalsTest extends RebuildFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "old-books-outlast-their-parent",
-      withExceptions = AssertionFailedError.class)
   void norIfTheChildIsAwayUntilThatParentIsRebuilt() {
     assertSettlesThoughTheParentIsRebuiltFirst(20_000);
   }
@@ -79,6 +74,19 @@ class OldBooksRefusalsTest extends RebuildFixture {
 
     assertThat(sale.status()).isEqualTo(Status.SETTLED);
     assertThat(net.health("alpha").alarms()).isEmpty();
+  }
+
+  @Test
+  void rightBooksAnswerALostParentOnceTheirOperatorHasVouchedAndLoseNothing() {
+    net.apply("cust1", new Command.Unheard(DEPOSITORY));
+    rebuildAsFarAsPossible(List.of("M"));
+    assertThat(net.ledgers.get("M").rebuild().absent()).containsExactly(new LedgerName("cust1"));
+
+    net.apply("cust1", new Command.Compared(DEPOSITORY, 0, 0));
+    askAgain(List.of("M"));
+
+    assertThat(net.ledgers.get("M").recovery().isServing()).isTrue();
+    assertThat(net.ledgers.get("cust1").loss().epoch()).isZero();
   }
 
   @Test

@@ -10,12 +10,15 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Ticket;
@@ -40,6 +43,28 @@ class RebuildTwiceTest extends RebuildFixture {
         .containsExactly(1_400L, 40L);
     assertThat(net.ledgers.get(root).health(net.nowMillis).alarms())
         .containsOnlyKeys(Alarm.REBUILT);
+  }
+
+  /** Its books are then younger than the cut-offs of what the first rebuild has booked. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRootThatIsRebuiltAgainAtOnceDoesNotBookALostChildsWordTwice(boolean isTrade) {
+    Handle payer = isTrade ? trade("beta", 40, 50) : pay("beta", "gamma");
+    net.acknowledgeAll();
+    begin("bank2");
+    begin("C");
+    hear("bank2", "beta");
+    askAgain(List.of("C"));
+    assertThat(omnibus("C", "bank2", EURO)).isEqualTo(950);
+
+    backups.put("C", net.ledgers.get("C").snapshot());
+    begin("C");
+    askAgain(List.of("C", "bank2"));
+
+    assertThat(net.ledgers.get("C").rebuild().held()).isEmpty();
+    assertThat(omnibus("C", "bank2", EURO)).isEqualTo(950);
+    assertThat(net.ledgers.get("bank2").recovery().isServing()).isTrue();
+    assertThat(payer.status()).isEqualTo(Status.SETTLED);
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Bookmark;
@@ -65,6 +66,7 @@ final class Leadership {
   private final Challenges challenges;
   private final LongSupplier wallMillis;
   private final WitnessStand stand;
+  private final Predicate<LedgerName> mayTestifyTo = this::mayTestifyTo;
   private final Barriers barriers;
   private final NeighbourClocks neighbourClocks;
   private final Handover handover;
@@ -394,6 +396,13 @@ final class Leadership {
     }
   }
 
+  /** A child is answered only from books that are known to be current. */
+  private boolean mayTestifyTo(LedgerName asker) {
+    return ledger.config().trusts(asker)
+        ? !guard.awaitsUnlogged(asker)
+        : guard.isOpen() && !ledger.recovery().awaitsParent();
+  }
+
   private long lead(long nowMillis) {
     if (cover.start().isProved()) {
       guard.prove();
@@ -415,7 +424,7 @@ final class Leadership {
       if (cover.start().isOnRecord()
           || cover.start().isStarted()
           || !ledger.recovery().isServing()) {
-        stand.step(serving, nowMillis);
+        stand.step(mayTestifyTo, nowMillis);
       }
     }
     raft.setOpen(serving && cover.isOpen(nowMillis) && raft.clock().hasTime());

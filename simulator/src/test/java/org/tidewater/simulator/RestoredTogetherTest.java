@@ -233,6 +233,36 @@ class RestoredTogetherTest {
     assertThat(recovery("alice").isServing()).isFalse();
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void oldDisksThatStartWhileTheirParentIsRebuiltAreNotProvedByIt(int seed) throws IOException {
+    start(Layout.of(TopologyBuilder.ofInstitutions("alice")), seed);
+    LedgerName root = sim.ledger(TopologyBuilder.DEPOSITORY);
+    LedgerName custodian = sim.ledger("alice-custodian");
+    sim.fund(root.value(), SHARES, 10);
+    byte[] backup = requireNonNull(backUp(root.value()).get(root.value()));
+    Map<SimulatedMachine, Drive.Moment> moments = new HashMap<>();
+    sim.cluster().group(custodian).forEach(one -> moments.put(one, one.drive().remember()));
+    sim.runUntil("it settles", sim.transfer(root.value(), "alice", SHARES, 10)::isSettled);
+
+    sim.clients().stopFollowing();
+    sim.oracle().transcript().stop();
+    KeeperFaults faults = sim.faults().ofKeepers();
+    Fault oldDisks = faults.rollBack(custodian, one -> requireNonNull(moments.get(one)));
+    Fault loss = faults.restore(root, backup);
+    List.of(root, custodian).forEach(sim.oracle()::forgetWhatNeverLeft);
+    loss.heal();
+    sim.runUntil("the root has a leader", () -> sim.cluster().leader(root).isPresent());
+    sim.runFor(2_000);
+    sim.leader(root.value()).call(root, Replica::rebuild);
+    await(Stage.REBUILDING, root.value());
+    oldDisks.heal();
+    sim.runFor(LONG_ENOUGH_MILLIS);
+
+    assertThat(recovery(custodian.value()).isUnheard(root)).isTrue();
+    assertThat(sim.cluster().books(root).rebuild().absent()).containsExactly(custodian);
+  }
+
   @Test
   void aRootOnOldDisksIsFoundOutThoughItsOnlyWitnessIsLostToo() throws IOException {
     start(Layout.of(TopologyBuilder.ofInstitutions("alice")).bookmarked(), 1);

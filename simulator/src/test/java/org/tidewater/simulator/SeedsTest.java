@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.simulator.fault.FaultKind;
 import org.tidewater.simulator.seed.Aim;
 import org.tidewater.simulator.seed.Campaign;
@@ -18,7 +17,6 @@ import org.tidewater.simulator.seed.LostBooks;
 import org.tidewater.simulator.seed.RunCounts;
 import org.tidewater.simulator.seed.SeedRun;
 import org.tidewater.simulator.world.Dice;
-import org.tidewater.simulator.world.Violation;
 import org.tidewater.simulator.world.Violation.Promise;
 
 class SeedsTest {
@@ -63,12 +61,6 @@ class SeedsTest {
                   return run.simulation().faults().counts().containsKey(FaultKind.LEG_HANDED_DOWN);
                 }))
         .isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(value = "rebuilt-bank-differs", withExceptions = Violation.class)
-  void aRebuiltBankAgreesWithItsParent() {
-    new LostBooks(new Dice(162)).run();
   }
 
   @Test

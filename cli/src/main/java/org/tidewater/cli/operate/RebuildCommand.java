@@ -39,7 +39,7 @@ public final class RebuildCommand extends LedgerCommand {
       description = "How long to wait for the ledger to serve (default: ${DEFAULT-VALUE}).")
   private int waitSeconds = 600;
 
-  private final RebuildWatch watch = new RebuildWatch(this::note);
+  private final RebuildWatch watch = new RebuildWatch(this::note, "unconfirmed", "parent_unheard");
   private Instant nextReport = Instant.now().plus(REPORT_EVERY);
 
   @Override
@@ -83,7 +83,7 @@ public final class RebuildCommand extends LedgerCommand {
     require(
         funds == null || now.funds() != null,
         "--funds: " + now.ledger() + " is not an institution");
-    if (FundCounts.hasLostWork(now) || now.alarms().containsKey("child_ahead")) {
+    if (now.stage() == Condition.Stage.UNCONFIRMED || FundCounts.hasLostWork(now) || now.alarms().containsKey("child_ahead")) {
       Optional<String> uncounted = new FundCounts(funds).give(operator, now);
       if (uncounted.isPresent()) {
         return uncounted;

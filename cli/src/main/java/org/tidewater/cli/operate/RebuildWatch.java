@@ -19,11 +19,14 @@ public final class RebuildWatch {
   private static final Duration CONFIRMING = Duration.ofSeconds(10);
 
   private final Consumer<String> say;
+  private final Set<String> doubts;
   private @Nullable Instant unconfirmedSince;
   private boolean hasAsked;
 
-  public RebuildWatch(Consumer<String> say) {
+  /** It rebuilds a ledger that has had one of these alarms for too long. */
+  public RebuildWatch(Consumer<String> say, String... doubts) {
     this.say = say;
+    this.doubts = Set.of(doubts);
   }
 
   /** Does what can be done now, and says what is still awaited. */
@@ -36,7 +39,7 @@ public final class RebuildWatch {
           now.ledger()
               + " does not serve: its rebuilt totals differ from its omnibus at a parent. See omnibus_mismatch in docs/operate/alarms.md");
     }
-    boolean unconfirmed = now.alarms().containsKey("unconfirmed");
+    boolean unconfirmed = doubts.stream().anyMatch(now.alarms()::containsKey);
     unconfirmedSince =
         unconfirmed ? Objects.requireNonNullElseGet(unconfirmedSince, Instant::now) : null;
     if (now.stage() == Condition.Stage.BEHIND

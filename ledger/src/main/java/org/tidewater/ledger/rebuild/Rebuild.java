@@ -157,6 +157,7 @@ public final class Rebuild {
     }
     lostFromMillis = lastHeard.wentBackToMillis(recovery);
     recovery.beginRebuild(begin.forgotten());
+    recollection().noteForgotten(lastLostCutoffMillis());
     lostUntilMillis = Math.max(begin.timeMillis(), context.nowMillis());
     waitsForChildren = true;
     witnesses.askAll(lostUntilMillis, context.nowMillis());
@@ -311,10 +312,12 @@ public final class Rebuild {
   }
 
   private void spendCutoffs() {
-    context
-        .aftermath()
-        .spendCutoffsUpTo(
-            lostUntilMillis == 0 ? 0 : lostUntilMillis + context.ladder().furthestCutoffMillis());
+    context.aftermath().spendCutoffsUpTo(lastLostCutoffMillis());
+  }
+
+  /** No attempt that the last rebuild's lost books saw has a later one. */
+  private long lastLostCutoffMillis() {
+    return lostUntilMillis == 0 ? 0 : lostUntilMillis + context.ladder().furthestCutoffMillis();
   }
 
   /** Whether this request is new, and is to be logged. */
@@ -330,8 +333,15 @@ public final class Rebuild {
       return false;
     }
     if (context.config().trusts(asker)) {
+      // A lost parent proves nothing. Books that wait for it keep silent until their operator
+      // vouches for them or rebuilds them, unless the request itself shows that they are old.
+      // Books whose link is not open date from this very rebuild, and have nothing to prove to it.
       boolean mayYetBeProved =
-          recovery.protection().isReloaded() && !asker.equals(recovery.protection().referee());
+          recovery.protection().isReloaded()
+              ? !asker.equals(recovery.protection().referee())
+              : recovery.isUnheard(asker)
+                  && link.state() == Link.State.OPEN
+                  && !showsOldBooks(request, link);
       return (recovery.isServing() && !mayYetBeProved)
           || isRebuilding()
           || recovery.stage() == Recovery.Stage.CONFIRMING;
@@ -340,6 +350,10 @@ public final class Rebuild {
         && !isAbsent(asker)
         && !recovery.protection().isReloaded()
         && !isAhead(request, link);
+  }
+
+  private boolean showsOldBooks(Testimony.Request request, Link link) {
+    return isAhead(request, link) || wasMendedByTheseBooks(request, link);
   }
 
   private static boolean isAhead(Testimony.Request request, Link link) {
@@ -381,9 +395,7 @@ public final class Rebuild {
         witness.request = witness.request.again(link.sent());
       }
     } else if (!recovery.isServing()
-        || isAhead(request, link)
-        || wasMendedByTheseBooks(request, link)
-        || workings.relays().stream().anyMatch(relay -> relay.doubtsALockFor(link.neighbour()))
+        || showsOldBooks(request, link)
         || recovery.protection().isReloaded()) {
       recovery.fallBehind();
     } else {
@@ -564,6 +576,7 @@ public final class Rebuild {
     return List.of(
         Section.flat("rebuild", this::write, this::restore),
         recollection().section(),
+        recollection().forgottenSection(),
         looseEnds.booking.section(),
         lastHeard.section(),
         proofs.section(),

@@ -11,18 +11,31 @@ import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.HashLock;
 
 /**
- * Which attempts the old books have booked. Their time rules out each with a later cut-off. It says
- * nothing of the rest, since books that went back may have run on, so the journal is asked.
+ * Which attempts the old books have booked. Their venue remembers each whose cut-off is later than
+ * their time, unless a rebuild booked it. Of all others the journal is asked.
  */
 public final class Recollection {
   private final NavigableSet<Attempt> asked = new TreeSet<>(Evidence.BY_HASH);
   private final NavigableSet<Attempt> booked = new TreeSet<>(Evidence.BY_HASH);
   private final NavigableSet<Attempt> unbooked = new TreeSet<>(Evidence.BY_HASH);
 
+  /** A rebuild may have booked attempts with cut-offs up to this, and no venue remembers them. */
+  private long forgottenMillis;
+
+  private record Forgotten(long millis) {}
+
   Recollection() {}
 
+  void noteForgotten(long cutoffMillis) {
+    forgottenMillis = Math.max(forgottenMillis, cutoffMillis);
+  }
+
+  private boolean isTooLate(Attempt attempt, long booksMillis) {
+    return attempt.cutoff().epochMillis() > Math.max(booksMillis, forgottenMillis);
+  }
+
   void ask(Attempt attempt, long booksMillis) {
-    if (attempt.cutoff().epochMillis() <= booksMillis
+    if (!isTooLate(attempt, booksMillis)
         && !booked.contains(attempt)
         && !unbooked.contains(attempt)) {
       asked.add(attempt);
@@ -43,7 +56,7 @@ public final class Recollection {
   }
 
   boolean isUnbooked(Attempt attempt, long booksMillis) {
-    return attempt.cutoff().epochMillis() > booksMillis || unbooked.contains(attempt);
+    return isTooLate(attempt, booksMillis) || unbooked.contains(attempt);
   }
 
   public OwnJournalSearch search(Postings postings) {
@@ -64,6 +77,14 @@ public final class Recollection {
 
   private List<Set<Attempt>> all() {
     return List.of(asked, booked, unbooked);
+  }
+
+  Section forgottenSection() {
+    return Section.ofRecord(
+        "forgotten-cutoffs",
+        Forgotten.class,
+        () -> new Forgotten(forgottenMillis),
+        stored -> forgottenMillis = stored.millis());
   }
 
   /** It follows the evidence, whose reading asks everything again. */

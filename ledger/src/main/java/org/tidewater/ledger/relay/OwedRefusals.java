@@ -62,14 +62,6 @@ final class OwedRefusals {
     return owed.refusals().add(refusal);
   }
 
-  /** Whether a refund waits for that ledger's word. */
-  boolean holdsRefundFor(LedgerName neighbour) {
-    return neighbour.equals(above)
-        && byChild.values().stream()
-            .flatMap(owed -> owed.refusals().stream())
-            .anyMatch(Message.Refunded.class::isInstance);
-  }
-
   void runTimers() {
     if (isDue() && lastDoubtedMillis == 0) {
       lastDoubtedMillis = context.nowMillis() + context.ladder().furthestCutoffMillis();

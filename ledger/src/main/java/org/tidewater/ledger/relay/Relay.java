@@ -273,11 +273,6 @@ public final class Relay {
     return new Section(tag, records::storedMarks, records::restoreMarks);
   }
 
-  /** Whether a child's lock, which lost books may have passed on, waits for that ledger's word. */
-  public boolean doubtsALockFor(LedgerName above) {
-    return owed.holdsRefundFor(above);
-  }
-
   public Section owedRefusals(String tag) {
     return Section.flat(tag, owed::write, owed::restore);
   }

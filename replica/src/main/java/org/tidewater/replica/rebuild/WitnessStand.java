@@ -3,6 +3,7 @@ package org.tidewater.replica.rebuild;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
@@ -106,8 +107,8 @@ public final class WitnessStand {
     session.isAnswered = false;
   }
 
-  /** A child is answered only if these books are known to be {@code current}. */
-  public void step(boolean current, long nowMillis) {
+  /** Answers only the neighbours that {@code mayAnswer}. */
+  public void step(Predicate<LedgerName> mayAnswer, long nowMillis) {
     if (sessions.isEmpty()) {
       return;
     }
@@ -119,7 +120,7 @@ public final class WitnessStand {
           && !session.isReading
           && !session.hasFailed
           && session.index <= member.appliedIndex()
-          && (current || ledger.config().trusts(asker))) {
+          && mayAnswer.test(asker)) {
         advance(asker, session);
       }
     });

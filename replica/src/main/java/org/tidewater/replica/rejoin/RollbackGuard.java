@@ -217,6 +217,12 @@ public final class RollbackGuard {
     return mayBeOld;
   }
 
+  /** Whether these books wait for that parent to confirm them, and the log does not say so yet. */
+  public boolean awaitsUnlogged(LedgerName neighbour) {
+    Watch watch = watches.get(neighbour);
+    return watch != null && recovery.isServing() && watch.awaited && !recovery.isUnheard(neighbour);
+  }
+
   /** Whether the leader may speak on its links and let time pass. */
   public boolean isOpen() {
     for (Watch watch : trusted) {
