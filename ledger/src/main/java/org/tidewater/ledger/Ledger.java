@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.partial.PartialPolicies;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -372,6 +373,11 @@ public final class Ledger implements StateMachine {
   public PausePolicies pausePolicies() {
     return parts.parties.allocator().pauses().policies();
   }
+
+ @Override
+ public PartialPolicies partialPolicies() {
+ return parts.parties.partialPolicies();
+ }
 
   @Override
   public Directory directory() {

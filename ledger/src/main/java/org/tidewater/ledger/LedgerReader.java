@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.partial.PartialPolicies;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -196,6 +197,8 @@ public interface LedgerReader {
   Supplier<Map<ClientId, List<Instruction>>> waitingParts();
 
   PausePolicies pausePolicies();
+
+  PartialPolicies partialPolicies();
 
   /** Any thread may ask. */
   Rulebook rulebook();

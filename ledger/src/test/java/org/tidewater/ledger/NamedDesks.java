@@ -1,5 +1,8 @@
 package org.tidewater.ledger;
 
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.ledger.command.PartRule;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -80,6 +83,7 @@ abstract class NamedDesks {
     long allegement;
     boolean held;
     Revision priorityRevision = Revision.ANY;
+    PartRule partRule = PartRule.USUAL;
 
     Draft(String ledger, Side side, String counterparty) {
       this.ledger = ledger;
@@ -104,6 +108,10 @@ abstract class NamedDesks {
       return with(_ -> cash = split(EURO, units));
     }
 
+    Draft leastPart(long units) {
+      return with(_ -> partRule = new PartRule(new Leg(SHARE, new Amount(units)), false));
+    }
+
     Draft held() {
       return with(_ -> held = true);
     }
@@ -112,7 +120,7 @@ abstract class NamedDesks {
       ByName byName =
           new ByName(id == null ? null : new CommonId(id), tradeDay, amendment, allegement);
       return new Order.Settle(side, shares, cash, until, Scope.NETWORK, priority, null)
-          .remarked(Remarks.NONE.seeing(priorityRevision))
+          .remarked(Remarks.NONE.seeing(priorityRevision).splitting(partRule))
           .deferred(fromMillis, held)
           .ending(Until.decode(until, SettlementDate.utc(fromMillis), Ticket.LEVEL))
           .named(new PartyNames(null, new PartyName(counterparty), byName));

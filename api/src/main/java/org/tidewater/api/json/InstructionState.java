@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param nearMiss in a look-up or a listing, if it is unmatched and an allegement comes near it
  * @param settledOtherwise in a look-up of one that is lost, true if an amendment of it has settled
  * @param description only if it came as a sese.023, as does {@code pool}
+ * @param parts only once it has gone on in parts
  */
 public record InstructionState(
     String reference,
@@ -56,10 +57,9 @@ public record InstructionState(
     @Nullable BusinessDay businessDay,
     @Nullable Boolean settledOtherwise,
     @Nullable Description description,
-    @Nullable Pool pool) {
-
-  /**
-   * Its terms as their next amendment, with the priority and the hold that it has now. A wait for a
+    @Nullable Pool pool, @Nullable Parts parts) {
+ /**
+ * Its terms as their next amendment, with the priority and the hold that it has now. A wait for a
    * second person is no hold of its own, and would outlast the approval if it were sent as one.
    */
   public InstructionRequest nextAmendment() {
@@ -83,6 +83,11 @@ public record InstructionState(
   /** Whether the trade has settled, though one of its legs has yet to reach this ledger. */
   public boolean isDecided() {
     return waiting != null && waiting.legToCome() != null;
+  }
+
+  /** Whether a loss has ended it, or what was left of it. */
+  public boolean wasLost() {
+    return status == InstructionStatus.LOST || (parts != null && parts.rest() == InstructionStatus.LOST);
   }
 
   /** A block's state for each message that it was gathered from, or else this one alone. */
@@ -151,8 +156,6 @@ public record InstructionState(
         counterpartyCancelRequested,
         nearMiss,
         businessDay,
-        settledOtherwise,
-        description,
-        pool);
+        settledOtherwise, description, pool, parts);
   }
 }

@@ -1,6 +1,6 @@
 package org.tidewater.api.json;
 
-/** Where an instruction stands. The last five are outcomes, and never change. */
+/** Where an instruction stands. The last six are outcomes, and never change. */
 public enum InstructionStatus {
   /** On hold. Nothing is locked. */
   HELD,
@@ -20,13 +20,15 @@ public enum InstructionStatus {
   /** One leg was booked and the other refunded. It takes a party that broke the protocol. */
   IRREGULAR,
   /** It was open in books that then lost work, and nothing proves that it settled. */
-  LOST;
+  LOST,
+  /** Some of its parts have settled, and the rest never will. */
+  PARTLY_SETTLED;
 
-  public boolean isFinal() {
+ public boolean isFinal() {
     return this == SETTLED
         || this == EXPIRED
         || this == CANCELLED
         || this == IRREGULAR
-        || this == LOST;
+        || this == LOST || this == PARTLY_SETTLED;
   }
 }

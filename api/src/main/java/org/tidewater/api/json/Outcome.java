@@ -10,13 +10,18 @@ import org.jspecify.annotations.Nullable;
  * @param event its number among this client's events, which run from 1 and jump only at a restore
  * @param finishedAt by the ledger's logged clock
  * @param matching only for a trade by name
+ * @param parts only for a trade that went in parts
  */
 public record Outcome(
     long event,
     String reference,
     InstructionStatus status,
     Instant finishedAt,
-    @Nullable Matching matching) {
+    @Nullable Matching matching, @Nullable Parts parts) {
+  public Outcome(long event, String reference, InstructionStatus status, Instant finishedAt, @Nullable Matching matching) {
+    this(event, reference, status, finishedAt, matching, null);
+  }
+
   public Outcome(long event, String reference, InstructionStatus status, Instant finishedAt) {
     this(event, reference, status, finishedAt, null);
   }

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param date that day
  * @param own whether this side was not ready. The other may not have been either
- * @param amount as it was matched
+ * @param amount as it was matched. Like the quantity, it leaves out what had settled in parts
+ * @param settledQuantity only if some had
  */
 public record SettlementFail(
     String date,
@@ -22,7 +23,7 @@ public record SettlementFail(
     @Nullable String quantity,
     @Nullable String currency,
     @Nullable String amount,
-    String counterparty) {
+    String counterparty, @Nullable String settledQuantity) {
   /** Only this side's reasons have names. */
   public enum Cause {
     OTHER_SIDE,

@@ -1,5 +1,8 @@
 package org.tidewater.api.rows;
 
+import org.tidewater.api.json.Json;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.Parts;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
@@ -24,7 +27,11 @@ public final class OutcomeRows {
       text.append('\t').append(outcome.reference());
       text.append('\t').append(Words.STATUSES.of(outcome.status()));
       text.append('\t').append(times.convert(outcome.finishedAt()));
-      text.append('\t').append(Words.MATCHINGS.of(outcome.matching())).append('\n');
+      text.append('\t').append(Words.MATCHINGS.of(outcome.matching()));
+      if (outcome.parts() != null) {
+        text.append('\t').append(Json.MAPPER.writeValueAsString(outcome.parts()));
+      }
+      text.append('\n');
     }
     return text.append("id: ").append(outcomes.getLast().event()).append("\n\n").toString();
   }
@@ -42,9 +49,15 @@ public final class OutcomeRows {
                 requireNonNull(cells.next()),
                 requireNonNull(Words.STATUSES.find(cells.next())),
                 times.convert(requireNonNull(cells.next())),
-                Words.MATCHINGS.find(cells.next())));
+                Words.MATCHINGS.find(cells.next()), partsIn(cells)));
       }
     }
     return outcomes;
+  }
+
+  /** Only a trade that went in parts has that cell. */
+  private static @Nullable Parts partsIn(Cells cells) {
+    String json = cells.hasCell() ? cells.next() : null;
+    return json == null || !json.startsWith("{") ? null : Json.MAPPER.readValue(json, Parts.class);
   }
 }

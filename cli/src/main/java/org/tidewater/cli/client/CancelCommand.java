@@ -18,7 +18,7 @@ public final class CancelCommand extends ReferenceCommand {
     return stop(
         desk,
         desk.cancel(reference).join(),
-        Set.of(InstructionStatus.CANCELLED, InstructionStatus.EXPIRED),
+        Set.of(InstructionStatus.CANCELLED, InstructionStatus.EXPIRED, InstructionStatus.PARTLY_SETTLED),
         "it was not cancelled");
   }
 }

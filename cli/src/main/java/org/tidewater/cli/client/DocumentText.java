@@ -1,5 +1,6 @@
 package org.tidewater.cli.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
@@ -72,7 +73,7 @@ public final class DocumentText {
         + outcome.reference()
         + "  "
         + Json.name(outcome.status())
-        + matching(outcome.status(), outcome.matching());
+        + matching(outcome.status(), outcome.matching()) + (outcome.parts() == null ? "" : "  " + outcome.parts().text());
   }
 
   static String status(InstructionState state) {
@@ -82,7 +83,7 @@ public final class DocumentText {
 
   /** What has settled has matched. */
   private static String matching(InstructionStatus status, @Nullable Matching matching) {
-    return matching == null || status == InstructionStatus.SETTLED ? "" : " " + Json.name(matching);
+    return matching == null || status == InstructionStatus.SETTLED || status == InstructionStatus.PARTLY_SETTLED ? "" : " " + Json.name(matching);
   }
 
   static String legs(InstructionRequest terms) {
@@ -100,7 +101,7 @@ public final class DocumentText {
     return state.reference()
         + "  "
         + status(state)
-        + (waiting == null ? meaning(state.status()) : "  " + waiting.text());
+        + (waiting == null ? meaning(state) : "  " + waiting.text());
   }
 
   /** The headline, and under it every other field. */
@@ -143,10 +144,16 @@ public final class DocumentText {
         return;
       }
       if (value.isObject()) {
-        if (!name.equals("timeline")) {
+        if (!name.equals("timeline") && !name.equals("parts")) {
           addField(text, "kind", name);
         }
         addFields(text, value, CHANGEABLE_TERMS);
+      } else if (name.equals("settled")) {
+        value.forEach(part ->
+            addField(
+                text,
+                "settled_part",
+                "%s for %s at %s".formatted(part.path("quantity").asString(), part.path("amount").asString(), part.path("settled_at").asString())));
       } else if (value.isArray()) {
         value.forEach(share ->
             addField(
@@ -164,8 +171,9 @@ public final class DocumentText {
     text.append(String.format("\n  %-23s %s", name, value));
   }
 
-  private static String meaning(InstructionStatus status) {
-    return switch (status) {
+  private static String meaning(InstructionState state) {
+ return switch (state.status()) {
+ case PARTLY_SETTLED -> ": " + requireNonNull(state.parts()).text();
       case HELD, SCHEDULED, SHORT, PENDING, LOCKED, OVERDUE, SETTLED -> "";
       case LOST -> ": it was open when the ledger lost work, and has moved nothing in these books";
       case IRREGULAR -> ": only one leg was booked, because another party broke the protocol";

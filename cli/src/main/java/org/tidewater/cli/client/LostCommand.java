@@ -113,7 +113,7 @@ public final class LostCommand extends LedgerCommand {
           // Newest first, and a claim can still settle one that was lost.
           if (state.client().equals(whose)
               && seen.add(state.reference())
-              && state.status() == InstructionStatus.LOST) {
+              && state.wasLost()) {
             lost.add(state);
           }
         });
@@ -125,7 +125,7 @@ public final class LostCommand extends LedgerCommand {
         .gather(Gatherers.windowFixed(LOOK_UPS_AT_ONCE))
         .flatMap(some -> some.stream().map(state -> lookUp(client, state)).toList().stream())
         .map(CompletableFuture::join)
-        .filter(state -> state.status() == InstructionStatus.LOST)
+        .filter(state -> state.wasLost())
         .toList();
   }
 
@@ -153,7 +153,7 @@ public final class LostCommand extends LedgerCommand {
         : List.of(
             state.reference(),
             requireNonNullElse(terms.counterparty(), ""),
-            DocumentText.legs(terms)
+            DocumentText.legs(state.parts() == null ? terms : state.parts().remainderOf(terms)) + (state.parts() == null ? "" : " (the rest, after parts)")
                 + (state.settledOtherwise() == null ? "" : " (an amendment of it has settled)"));
   }
 }

@@ -49,7 +49,7 @@ abstract class ReferenceCommand extends LedgerCommand {
     }
     return !state.status().isFinal()
         || state.status() == InstructionStatus.SETTLED
-        || failure("It has ended without settling.");
+        || failure(state.parts() == null ? "It has ended without settling." : "It has ended before all its parts settled.");
   }
 
   /**
@@ -84,7 +84,7 @@ abstract class ReferenceCommand extends LedgerCommand {
     return failure(
         switch (state.status()) {
           case SETTLED -> "It had settled already, so " + vain + ".";
-          case EXPIRED, CANCELLED, IRREGULAR, LOST ->
+          case EXPIRED, CANCELLED, IRREGULAR, LOST, PARTLY_SETTLED ->
               "It had its outcome already, so " + vain + ".";
           case LOCKED, OVERDUE ->
               state.isDecided()

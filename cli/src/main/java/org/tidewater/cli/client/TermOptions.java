@@ -105,11 +105,13 @@ final class TermOptions {
                       || given(InstructionField.SECURITIES_ALLOCATIONS) != null)
                   && Objects.equals(base.cashAccount(), base.securitiesAccount()));
 
-      default -> false;
-    };
-  }
+      case LEAST_PART -> given(InstructionField.WHOLE) != null;
+ case WHOLE -> given(InstructionField.LEAST_PART) != null;
+ default -> false;
+ };
+ }
 
-  private @Nullable Object given(InstructionField field) {
+ private @Nullable Object given(InstructionField field) {
     OptionSpec option = options.get(field);
     return option == null ? null : option.getValue();
   }

@@ -29,7 +29,7 @@ enum Column {
   TRADE_DATE,
   ALLEGEMENT,
   AMENDMENT,
-  ACCRUED_INTEREST,
+  ACCRUED_INTEREST, LEAST_PART, WHOLE,
   BLOCK;
 
   private final String title = Json.name(this);

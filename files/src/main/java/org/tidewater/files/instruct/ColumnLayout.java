@@ -44,7 +44,7 @@ final class ColumnLayout {
 
   private static final Set<Column> TIMES = EnumSet.of(Column.DEADLINE, Column.SETTLEMENT_DATE);
   private static final Set<Column> NUMBERS =
-      EnumSet.of(Column.QUANTITY, Column.AMOUNT, Column.ACCRUED_INTEREST);
+      EnumSet.of(Column.QUANTITY, Column.AMOUNT, Column.ACCRUED_INTEREST, Column.LEAST_PART);
   private static final Pattern DIGIT = Pattern.compile("\\d");
   private static final Pattern WHOLE = Pattern.compile("\\d+");
 

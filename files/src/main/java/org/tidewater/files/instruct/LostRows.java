@@ -1,5 +1,6 @@
 package org.tidewater.files.instruct;
 
+import org.tidewater.api.json.Parts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -50,11 +51,16 @@ public final class LostRows {
       } else {
         note = state.held() ? "held, as it was" : "";
       }
-      return new Lost(
+      InstructionRequest terms =
           requireNonNull(state.instruction())
               .with(InstructionField.PRIORITY, state.priority())
-              .with(InstructionField.HOLD, note.isEmpty() ? null : Boolean.TRUE),
-          note);
+              .with(InstructionField.HOLD, note.isEmpty() ? null : Boolean.TRUE);
+      Parts parts = state.parts();
+      return parts == null
+          ? new Lost(terms, note)
+          : new Lost(
+              parts.remainderOf(terms),
+              "the rest, after " + parts.settledQuantity() + " settled" + (note.isEmpty() ? "" : "; " + note));
     }
   }
 

@@ -1,5 +1,6 @@
 package org.tidewater.files.instruct;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Map.entry;
 
 import java.math.BigDecimal;
@@ -62,7 +63,9 @@ final class Sese023 {
           entry(Column.ALLEGEMENT, List.of(NOTES)),
           entry(Column.TRADE_DATE, List.of("TradDtls/TradDt/Dt/Dt", "TradDtls/TradDt/Dt/DtTm")),
           entry(Column.COMMON_ID, List.of("SttlmTpAndAddtlParams/CmonId")),
-          entry(Column.PRIORITY, List.of("SttlmParams/Prty/Nmrc")),
+          entry(Column.LEAST_PART, List.of(NOTES)),
+ entry(Column.WHOLE, List.of("SttlmParams/PrtlSttlmInd")),
+ entry(Column.PRIORITY, List.of("SttlmParams/Prty/Nmrc")),
           entry(Column.HOLD, List.of("SttlmParams/HldInd/Ind", "SttlmParams/HldInd")));
 
   private static final int PLAIN_DATE_LENGTH = "2030-01-31".length();
@@ -83,7 +86,8 @@ final class Sese023 {
 
   private static final Pattern BY_NAME = Pattern.compile("(?<![^\\s,;])MATCH/(NAME)(?![^\\s,;.])");
   private static final Pattern AMENDMENT = Pattern.compile("(?<![^\\s,;])AMENDMENT/([^\\s,;]+)");
-  private static final Pattern ALLEGEMENT = Pattern.compile("(?<![^\\s,;])ALLEGEMENT/([^\\s,;]+)");
+  private static final Pattern LEAST_PART = Pattern.compile("(?<![^\\s,;])LEASTPART/([^\\s,;]+)");
+ private static final Pattern ALLEGEMENT = Pattern.compile("(?<![^\\s,;])ALLEGEMENT/([^\\s,;]+)");
 
   private static final Pattern TIME_WITH_OFFSET = Pattern.compile("[^T]*T[^Z+-]*[Z+-].*");
   private static final Pattern DECIMAL =
@@ -166,6 +170,10 @@ final class Sese023 {
     readNotes();
     readMark(Column.BY_NAME, BY_NAME, _ -> "true");
     readMark(Column.AMENDMENT, AMENDMENT, Words::count);
+    readMark(Column.LEAST_PART, LEAST_PART, Sese023::decimal);
+    if (texts(requireNonNull(PATHS.get(Column.WHOLE))).contains("NPAR")) {
+      draft.set(Column.WHOLE, "true", UnaryOperator.identity());
+    }
     readMark(Column.ALLEGEMENT, ALLEGEMENT, UnaryOperator.identity());
     draft.readIfByName(rules -> {
       draft.set(Column.COMMON_ID, CommonIds.read(text(Column.COMMON_ID)), Sese023::id);

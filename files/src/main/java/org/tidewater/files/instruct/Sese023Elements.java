@@ -90,7 +90,7 @@ final class Sese023Elements {
               """,
               "false 0")
           .only("SttlmParams/SctiesRTGS,ModCxlAllwd/Ind", "true 1")
-          // These allow a part to settle, and none demands it.
+          // Sese023 reads NPAR. The others allow parts, and none demands them.
           .only("SttlmParams/PrtlSttlmInd", "NPAR PART PARC PARQ")
           .only("SttlmParams/CshClrSys/Cd", "GROS")
           .only("SttlmParams/SttlmSysMtd/Cd", "NSET")

@@ -1,5 +1,6 @@
 package org.tidewater.files.iso;
 
+import org.tidewater.api.json.InstructionStatus;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
@@ -10,9 +11,18 @@ import org.tidewater.api.json.StatusChange;
 public final class Advices {
   private Advices() {}
 
-  /** A block that was gathered has one for each part. Moves, issues and redemptions have none. */
+  /**
+   * A block that was gathered has one for each part. A trade in parts has a confirmation of each so
+   * far, under an id that never changes, and an advice on the rest. Moves, issues and redemptions
+   * have none.
+   */
   public static void write(Writer out, InstructionState state, Instant then, Market market) {
-    if (Sese025.confirms(state)) {
+    if (state.parts() != null) {
+      Sese025.write(out, state, market);
+      if (state.status() != InstructionStatus.SETTLED) {
+        Sese024.write(out, state, then, market);
+      }
+    } else if (Sese025.confirms(state)) {
       Sese025.write(out, state, market);
     } else if (state.instruction() != null) {
       state.ofEachPart().forEach(one -> Sese024.write(out, one, then, market));

@@ -1,5 +1,6 @@
 package org.tidewater.files.iso;
 
+import org.tidewater.api.json.Parts;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -63,6 +64,11 @@ record Details(
   /** The same terms for a part of it. */
   Details of(InstructionRequest part) {
     return new Details(part, settlementDate, day, description, poolId, market);
+  }
+
+  /** The same terms, less what has settled in parts. */
+  Details remainderAfter(@Nullable Parts parts) {
+    return parts == null ? this : of(parts.remainderOf(instruction));
   }
 
   /** As a statement gives them. */

@@ -1,5 +1,6 @@
 package org.tidewater.files.iso;
 
+import org.tidewater.api.json.Parts;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
@@ -48,9 +49,19 @@ public final class Sese024 {
             settlement(out, state, now, market);
           }
           if (instruction.isin() != null) {
-            out.group("TxDtls", () -> details(out, new Details(state, market), ticket));
+            out.group("TxDtls", () -> details(out, unsettled(state, market), note(state, ticket)));
           }
         });
+  }
+
+  /** The standard's advice is about what has yet to settle, if anything has. */
+  private static Details unsettled(InstructionState state, Market market) {
+    Details whole = new Details(state, market);
+    return state.status() == InstructionStatus.SETTLED ? whole : whole.remainderAfter(state.parts());
+  }
+
+  private static @Nullable String note(InstructionState state, @Nullable String ticket) {
+    return state.parts() == null ? ticket : "PARTS: " + state.parts().text();
   }
 
   /** The same statuses, as a statement gives them. */
@@ -143,6 +154,9 @@ public final class Sese024 {
       Writer out, String path, InstructionState state, @Nullable String note) {
     if (awaitsItsPool(state)) {
       out.status(path + "/PdgPrcg", OTHER, requireNonNull(state.waiting()).text());
+    } else if (state.status() == InstructionStatus.PARTLY_SETTLED) {
+      Parts parts = requireNonNull(state.parts());
+      out.status(path + "/Canc", parts.rest() == InstructionStatus.CANCELLED ? "CANI" : "CANS", parts.text());
     } else if (state.status() == InstructionStatus.CANCELLED) {
       out.status(path + "/Canc", "CANI", null);
     } else if (state.status() == InstructionStatus.EXPIRED) {
@@ -251,8 +265,23 @@ public final class Sese024 {
       boolean failing =
           lastFail != null
               || (waiting.cause() != Waiting.Cause.SETTLEMENT_DATE && details.isPastItsDate(now));
-      out.status(failing ? "SttlmSts/Flng" : "SttlmSts/Pdg", code, mark + waiting.text());
+      String path = failing ? "SttlmSts/Flng" : "SttlmSts/Pdg";
+      if (state.parts() == null || state.parts().settled().isEmpty()) {
+        out.status(path, code, mark + waiting.text());
+      } else {
+        reason(out, path, code, mark + waiting.text());
+        reason(out, path, "PART", state.parts().text());
+      }
     }
+  }
+
+  private static void reason(Writer out, String path, String code, String text) {
+    out.group(
+        path + "/Rsn",
+        () -> {
+          out.put("Cd/Cd", code);
+          out.put("AddtlRsnInf", Writer.shortened(text));
+        });
   }
 
   /**

@@ -15,7 +15,7 @@ import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Pool;
 import org.tidewater.files.Shares;
 
-/** Writes the confirmation that securities have settled. A block has one for each account. */
+/** Writes the confirmation that securities have settled. A block has one for each account, and a trade in parts one for each part. */
 public final class Sese025 {
   private static final String VERSION = "sese.025.001.12";
 
@@ -25,25 +25,32 @@ public final class Sese025 {
   private Sese025() {}
 
   public static boolean confirms(InstructionState state) {
-    return state.status() == InstructionStatus.SETTLED
-        && state.instruction() != null
-        && state.instruction().isin() != null;
+    boolean hasSettled = state.status() == InstructionStatus.SETTLED || (state.parts() != null && !state.parts().settled().isEmpty());
+    return hasSettled && state.instruction() != null && state.instruction().isin() != null;
   }
 
   public static boolean hasSeveral(InstructionState state) {
-    return requireNonNull(state.instruction()).securitiesAllocations() != null;
-  }
+    return requireNonNull(state.instruction()).securitiesAllocations() != null || state.parts() != null;
+ }
 
   /** Only for what it {@link #confirms}. */
   public static void write(Writer out, InstructionState state, Market market) {
-    sharesOf(state, market).forEach(one -> confirm(out, state, one.details(), one.allocation()));
+    if (state.parts() != null) {
+      Instalment.allOf(state, market).forEach(part -> confirm(out, state, part));
+    } else {
+      sharesOf(state, market).forEach(one -> confirm(out, state, one.details(), one.allocation(), null));
+    }
+  }
+
+  static void confirm(Writer out, InstructionState state, Instalment part) {
+    confirm(out, state, part.details(), null, part);
   }
 
   /** For one of the messages that a block was gathered from. */
   public static void writePart(Writer out, InstructionState block, String part, Market market) {
     sharesOf(block, market).stream()
         .filter(one -> one.details().instruction().reference().equals(part))
-        .forEach(one -> confirm(out, block, one.details(), one.allocation()));
+        .forEach(one -> confirm(out, block, one.details(), one.allocation(), null));
   }
 
   /**
@@ -53,13 +60,14 @@ public final class Sese025 {
    */
   record Confirmed(Details details, @Nullable String allocation) {}
 
-  static List<Confirmed> sharesOf(InstructionState state, Market market) {
+  /** For a trade in parts, that is what has yet to settle. */
+ static List<Confirmed> sharesOf(InstructionState state, Market market) {
     Details whole = new Details(state, market);
     List<Share> securities = whole.instruction().securitiesAllocations();
     if (state.pool() != null && state.pool().parts() != null) {
       return sharesOfPool(state, market);
     } else if (securities == null) {
-      return List.of(new Confirmed(whole, null));
+      return List.of(new Confirmed(whole.remainderAfter(state.parts()), null));
     }
     List<Share> cash = cashOf(securities, state, market);
     String accrued = whole.instruction().accruedInterest();
@@ -142,27 +150,31 @@ public final class Sese025 {
   }
 
   private static void confirm(
-      Writer out, InstructionState state, Details details, @Nullable String allocation) {
-    InstructionRequest terms = details.instruction();
+      Writer out, InstructionState state, Details details, @Nullable String allocation, @Nullable Instalment part) {
+ InstructionRequest terms = details.instruction();
     out.document(
         VERSION,
         "SctiesSttlmTxConf",
         () -> {
           out.put("TxIdDtls/AcctOwnrTxId", details.reference());
-          out.put("TxIdDtls/AcctSvcrTxId", allocation);
+          out.put("TxIdDtls/AcctSvcrTxId", part == null ? allocation : part.id());
           out.put("TxIdDtls/SctiesMvmntTp", details.movement());
           out.put("TxIdDtls/Pmt", details.payment());
           out.put("TxIdDtls/CmonId", details.commonId());
           out.put(
               "TxIdDtls/PoolId", allocation == null ? null : Aliases.reference(state.reference()));
-          out.put("TradDtls/TradId", details.description().tradeId());
+          out.put("AddtlParams/PrtlSttlm", part == null ? null : part.isLast() ? "PARC" : "PAIN");
+ out.put("TradDtls/TradId", details.description().tradeId());
           out.put("TradDtls/UnqTxIdr", details.description().uniqueTransactionId());
           out.put("TradDtls/TradDt/Dt/Dt", details.tradeDate());
           details.writeSettlementDate(out, "TradDtls/SttlmDt");
-          out.put("TradDtls/FctvSttlmDt/Dt/DtTm", state.finishedAt());
+          out.put("TradDtls/FctvSttlmDt/Dt/DtTm", part == null ? state.finishedAt() : part.settledAt());
           out.codes("TradDtls/TradTxCond", details.description().tradeConditions());
           out.put("FinInstrmId/ISIN", terms.isin());
           details.writeQuantity(out, "QtyAndAcctDtls/SttldQty/Qty");
+ if (part != null) {
+ part.writeProgress(out, "QtyAndAcctDtls/");
+ }
           out.account("QtyAndAcctDtls/SfkpgAcct", terms.securitiesAccount());
           out.put(
               "QtyAndAcctDtls/CshAcct/Prtry",

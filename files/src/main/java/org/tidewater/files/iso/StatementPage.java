@@ -1,5 +1,6 @@
 package org.tidewater.files.iso;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -22,6 +23,13 @@ public record StatementPage(
   public record Booking(Statement.Movement movement, @Nullable InstructionState cause) {
     boolean isDebit() {
       return movement.amount().startsWith("-");
+    }
+
+    /** The part that it books, if its cause went in parts. */
+    Optional<Instalment> instalment(Market market) {
+      return cause == null || cause.parts() == null
+          ? Optional.empty()
+          : Instalment.allOf(cause, market).stream().filter(part -> part.hash().equals(movement.hash())).findAny();
     }
 
     String size() {
@@ -77,9 +85,7 @@ public record StatementPage(
                 .collect(
                     groupingBy(one -> requireNonNullElse(account.apply(one.instruction()), "")));
     return booking ->
-        booking.cause() == null
-            ? List.of()
-            : known
+        booking.cause() == null ? List.of() : booking.cause().parts() != null ? booking.instalment(market).map(Instalment::details).stream().toList() : known
                 .computeIfAbsent(booking.cause(), sharing)
                 .getOrDefault(booking.movement().account(), List.of());
   }

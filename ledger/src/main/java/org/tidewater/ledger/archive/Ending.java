@@ -1,5 +1,7 @@
 package org.tidewater.ledger.archive;
 
+import org.tidewater.ledger.command.Abridgement;
+import static java.util.Objects.requireNonNull;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AsLost;
 import org.tidewater.ledger.command.Match;
@@ -39,6 +41,11 @@ public record Ending(
     byte[] stored = StoredOrder.encode(reference, order, scratch);
     return new Ending(
         reference, stored, 1, null, false, 0, status, false, null, null, null, SettlementDate.NONE);
+  }
+
+  /** Its order, only if it went in parts. */
+  Order.@Nullable Settle divided() {
+    return match == null || match.parts() == null ? null : StoredOrder.order(stored, requireNonNull(hash), Abridgement.NONE);
   }
 
   @Nullable HashLock usedHash() {

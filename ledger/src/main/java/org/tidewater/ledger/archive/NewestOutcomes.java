@@ -31,7 +31,7 @@ final class NewestOutcomes {
         notices.clear();
       }
       notices.add(
-          new Notice(event, ending.reference(), ending.status(), nowMillis, ending.match()));
+          new Notice(event, ending.reference(), ending.status(), nowMillis, ending.match(), ending.divided()));
       size++;
     }
   }

@@ -206,6 +206,11 @@ public interface AttemptRow extends Fields {
     }
   }
 
+  /** For the next part, which has legs of its own. */
+  default void forgetBooking() {
+    set(At.DECIDED, 0);
+  }
+
   /** When its first leg was booked; 0 before that, or if an earlier release booked it. */
   default long decidedMillis() {
     return get(At.DECIDED);

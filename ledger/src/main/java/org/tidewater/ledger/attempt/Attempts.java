@@ -225,6 +225,15 @@ public final class Attempts<P extends Party> {
     }
   }
 
+  /** For a party with no record, whose next attempt is of a new part. That begins by READY. */
+  public void beginPart(P row) {
+    row.become(Giving.OPEN);
+    row.become(Getting.OPEN);
+    row.forgetBooking();
+    row.dropTag();
+    row.setBackoff(0, 0);
+  }
+
   /** One that is short takes its place in line. */
   private boolean canLock(P row, Cutoff cutoff) {
     return row.isWilling()

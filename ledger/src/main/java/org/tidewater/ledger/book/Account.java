@@ -53,6 +53,11 @@ public final class Account {
     return accounts.holdings.available(id, asset);
   }
 
+  /** Whether the open legs that have been counted are to bring so much. */
+  public boolean expectsAtLeast(Asset asset, long units) {
+    return accounts.holdings.isDue(id, Figure.EXPECTED.of(asset), units);
+  }
+
   /** Gives each settled balance but those of zero, in order of asset. */
   public void forEachBalance(ObjLongConsumer<Asset> action) {
     accounts.forEachBalance(id, action);

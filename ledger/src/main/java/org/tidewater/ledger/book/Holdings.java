@@ -54,6 +54,13 @@ final class Holdings {
     return firstOf(numbers) - secondOf(numbers);
   }
 
+  /** Whether at least so much is due under this key. The sum may pass 63 bits. */
+  boolean isDue(int account, long key, long units) {
+    long[] table = dues.get(account);
+    long high = figures.first(table, key);
+    return high > units >>> Integer.SIZE || figures.second(table, key) >= units - (high << Integer.SIZE);
+  }
+
   /** Or 0, if it has a table or nothing. */
   long keyInRow(int account) {
     return rows.get(account, KEY);

@@ -18,7 +18,7 @@ public record Shortfalls(FreeBalances free) {
   /** Its order must be whole. */
   public Instruction explain(Instruction instruction) {
     return instruction.status() == Status.SHORT
-        ? instruction.withShortfall(of(requireNonNull(instruction.gives())))
+        ? instruction.withShortfall(of(requireNonNull(instruction.owes())))
         : instruction;
   }
 

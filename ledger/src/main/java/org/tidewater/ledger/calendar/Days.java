@@ -1,5 +1,7 @@
 package org.tidewater.ledger.calendar;
 
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.ledger.instruction.Division;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -336,7 +338,8 @@ public final class Days {
 
   private static Fail lastFailOf(InstructionRow row) {
     Order.Settle order = row.order();
-    return new Fail(
+    Division.Progress progress = row.division().progress();
+ return new Fail(
         row.client(),
         row.reference().value(),
         row.failedDay(),
@@ -344,7 +347,7 @@ public final class Days {
         row.failCause(),
         order.side(),
         legIn(Tree.SECURITIES, row),
-        legIn(Tree.CASH, row),
+        legIn(Tree.CASH, row), progress == null ? 0 : progress.done().quantity(),
         String.valueOf(order.names().counterparty()),
         Subtree.around(order));
   }
@@ -366,7 +369,7 @@ public final class Days {
   private static @Nullable Leg legIn(Tree tree, InstructionRow row) {
     return Stream.of(Direction.values())
         .filter(direction -> row.has(direction) && row.tree(direction) == tree)
-        .map(direction -> row.terms(direction).leg())
+        .map(direction -> new Leg(row.asset(direction), new Amount(row.remaining(direction))))
         .findAny()
         .orElse(null);
   }

@@ -35,6 +35,7 @@ public sealed interface Command {
           Command.RaiseLimit,
           Command.RequireTotals,
           Command.SetPause,
+          Command.SetPartials,
           Command.Shipped,
           Command.Amended,
           Command.Publish,
@@ -199,6 +200,14 @@ public sealed interface Command {
    */
   record SetPause(Subtree subtree, @Nullable PausePolicy policy, Revision revision)
       implements Request {}
+
+  /**
+   * Lets the trades of a sub-tree settle in parts, or stops that.
+   *
+   * @param isOn or null to follow the sub-tree above it again
+   * @param revision of all such settings, as the sender last saw it
+   */
+  record SetPartials(Subtree subtree, @Nullable Boolean isOn, Revision revision) implements Request {}
 
   /**
    * A replica tells a ledger that has no limit of its own what its process can spare. That is its

@@ -85,6 +85,10 @@ public final class CommandCodec {
         change.subtree().write(out.writeByte(27));
         change.revision().write(out.writeNullable(change.policy(), (one, to) -> to.writeEnum(one)));
       }
+      case Command.SetPartials change -> {
+        change.subtree().write(out.writeByte(91));
+        change.revision().write(out.writeNullable(change.isOn(), (on, to) -> to.writeBoolean(on)));
+      }
       case Command.Shipped(long tag, long first, long end) ->
           out.writeByte(28).writeLong(tag).writeLong(first).writeLong(end);
       case Command.Amended(var instructions, boolean isLast) ->
@@ -219,6 +223,7 @@ public final class CommandCodec {
               Subtree.read(in),
               in.readNullable(from -> from.readEnum(PausePolicy.values())),
               Revision.read(in));
+      case 91 -> new Command.SetPartials(Subtree.read(in), in.readNullable(ByteReader::readBoolean), Revision.read(in));
       case 30, 38 ->
           new Command.Restrict(
               in.readNullable(LedgerName::read), in.readBoolean(), Revision.read(in), tag == 38);

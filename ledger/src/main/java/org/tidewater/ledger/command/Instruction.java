@@ -98,6 +98,28 @@ public record Instruction(
             found));
   }
 
+  /** Null unless it has gone on in parts. */
+  public Match.@Nullable Parts parts() {
+    return match == null ? null : match.parts();
+  }
+
+  /** Whether another part is to follow the one that it is at. */
+  public boolean hasLaterPart() {
+    Match.Parts parts = parts();
+    return parts != null
+        && order instanceof Order.Settle settle
+        && requireNonNull(settle.securities()).units() - parts.quantity() > parts.step();
+  }
+
+  /** What one that is open has yet to pay. */
+  public @Nullable Split owes() {
+    Split whole = gives();
+    Match.Parts parts = parts();
+    return whole == null || parts == null
+        ? whole
+        : whole.totalling(whole.units() - parts.unitsIn(whole.asset().tree()));
+  }
+
   /** What it pays. Once a purchase is matched, that is its seller's amount. */
   public @Nullable Split gives() {
     Split instructed = order instanceof Order.Settle settle ? settle.gives() : null;

@@ -1,5 +1,8 @@
 package org.tidewater.ledger.command;
 
+import org.tidewater.protocol.value.HashLock;
+import java.util.stream.Stream;
+import org.tidewater.protocol.value.Tree;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.tape.Compact;
@@ -17,7 +20,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  * @param original once it is amended, a checksum of its first order, by which a repeat of that is
  *     known
  * @param amendedMillis when its present version was taken, or 0 if that is its first or is unknown
- * @param nearest only in a read of the whole order of one that is open and unmatched
+ * @param detail null for nearly all
  */
 public record Match(
     @Nullable Agreed agreed,
@@ -25,7 +28,10 @@ public record Match(
     boolean counterpartyCancels,
     int original,
     long amendedMillis,
-    @Nullable NearMiss nearest) {
+    @Nullable Detail detail) {
+  /** Only an unmatched one has the first, and only a matched one the second. */
+  public sealed interface Detail permits NearMiss, Parts {}
+
   /**
    * What settles, which may differ from what this side instructed.
    *
@@ -52,10 +58,60 @@ public record Match(
   }
 
   /** The allegement that is most like an instruction, and the terms that keep the two apart. */
-  public record NearMiss(Allegement allegement, List<Field> differences) {}
+  public record NearMiss(Allegement allegement, List<Field> differences) implements Detail {}
+
+  /** One part that has settled, at that time here. Its quantity is in the units of its order. */
+  public record Part(HashLock hash, long quantity, long cashUnits, long settledMillis) {
+    private void write(ByteWriter out) {
+      hash.write(out);
+      out.writeVarint(quantity).writeVarint(cashUnits).writeVarint(settledMillis);
+    }
+
+    private static Part read(ByteReader in) {
+      return new Part(HashLock.read(in), in.readVarint(), in.readVarint(), in.readVarint());
+    }
+  }
+
+  /**
+   * How far a trade that goes in parts has come.
+   *
+   * @param step the quantity of each part but the last
+   * @param rest once it is partly settled, how the rest ended: expired, cancelled or lost
+   */
+  public record Parts(long step, List<Part> settled, @Nullable Status rest) implements Detail {
+    public long quantity() {
+      return settled.stream().mapToLong(Part::quantity).sum();
+    }
+
+    public long cashUnits() {
+      return settled.stream().mapToLong(Part::cashUnits).sum();
+    }
+
+    public Parts and(Part next) {
+      return new Parts(step, Stream.concat(settled.stream(), Stream.of(next)).toList(), null);
+ }
+
+ public Parts ending(@Nullable Status how) {
+ return new Parts(step, settled, how);
+ }
+
+    public void write(ByteWriter out) {
+      out.writeVarint(step).writeList(settled, Part::write);
+ out.writeNullable(rest, (status, to) -> to.writeEnum(status));
+    }
+
+    public static Parts read(ByteReader in) {
+      return new Parts(in.readVarint(), List.copyOf(in.readList(Part::read)), in.readNullable(from -> from.readEnum(Status.values())));
+    }
+
+    public long unitsIn(Tree tree) {
+      return tree == Tree.CASH ? cashUnits() : quantity();
+    }
+  }
 
   private static final int COUNTERPARTY_CANCELS = 1;
   private static final int AMENDED = 2;
+  private static final int IN_PARTS = 4;
 
   /** Outcomes store one by its place here. */
   private enum Stage {
@@ -68,6 +124,15 @@ public record Match(
     return agreed != null;
   }
 
+  /** Only in a read of the whole order of one that is open and unmatched. */
+  public @Nullable NearMiss nearest() {
+    return detail instanceof NearMiss miss ? miss : null;
+  }
+
+  public @Nullable Parts parts() {
+    return detail instanceof Parts parts ? parts : null;
+  }
+
   /** Leaves out {@link #nearest}. */
   public void write(long deadlineMillis, ByteWriter out) {
     if (agreed != null) {
@@ -76,11 +141,14 @@ public record Match(
       out.writeEnum(isUnconfirmed ? Stage.UNCONFIRMED : Stage.UNMATCHED);
     }
     out.writeByte(
-        (counterpartyCancels ? COUNTERPARTY_CANCELS : 0) | (amendedMillis != 0 ? AMENDED : 0));
+        (counterpartyCancels ? COUNTERPARTY_CANCELS : 0) | (amendedMillis != 0 ? AMENDED : 0) | (detail instanceof Parts ? IN_PARTS : 0));
     out.writeVarint(Integer.toUnsignedLong(original));
     if (amendedMillis != 0) {
       out.writeVarint(amendedMillis);
     }
+    if (detail instanceof Parts parts) {
+ parts.write(out);
+ }
   }
 
   public static Match read(long deadlineMillis, ByteReader in) {
@@ -92,7 +160,6 @@ public record Match(
         stage == Stage.UNCONFIRMED,
         (flags & COUNTERPARTY_CANCELS) != 0,
         (int) in.readVarint(),
-        (flags & AMENDED) != 0 ? in.readVarint() : 0,
-        null);
+        (flags & AMENDED) != 0 ? in.readVarint() : 0, (flags & IN_PARTS) != 0 ? Parts.read(in) : null);
   }
 }

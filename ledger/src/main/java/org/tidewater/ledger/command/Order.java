@@ -177,8 +177,14 @@ public sealed interface Order {
       return with(copy -> copy.remarks = other);
     }
 
-    /** As an amendment of that order, whose description stands unless this has its own. */
+    /** As an amendment of that order, whose description and refusal of parts stand by default. */
     public Settle amending(Settle earlier) {
+      boolean staysWhole = earlier.remarks.partRule().isWhole() && remarks.partRule().equals(PartRule.USUAL);
+      Settle described = describedAs(earlier);
+      return staysWhole ? described.remarked(described.remarks.splitting(new PartRule(null, true))) : described;
+    }
+
+    private Settle describedAs(Settle earlier) {
       boolean hasSameShares =
           Objects.equals(securities, earlier.securities) && Objects.equals(cash, earlier.cash);
       return remarks.description().isEmpty()
@@ -322,6 +328,15 @@ public sealed interface Order {
           (securities == null ? 0 : securities.allocations().size())
               + (cash == null ? 0 : cash.allocations().size());
       return Math.ceilDiv(allocations, ALLOCATIONS_PER_WEIGHT);
+    }
+
+    /** As {@link PartRule#leastPart}, or 0 if its terms allow no part, whatever its accounts. */
+    public long leastPart() {
+      if (byName() == null || securities == null || cash == null) {
+        return 0;
+      }
+      long least = remarks.partRule().leastPart(securities.leg(), cash.leg());
+      return least < securities.units() ? least : 0;
     }
 
     /** Null if it goes by ticket. */

@@ -59,6 +59,8 @@ public final class OrderCodec {
     private static final int ACCRUES = 2;
     private static final int ENDS_WITH_ITS_DAY = 4;
     private static final int REMARKS = 8;
+    private static final int LEAST_PART = 0x40;
+    private static final int WHOLE = 0x80;
 
     static final Options USUAL =
         new Options(
@@ -70,7 +72,7 @@ public final class OrderCodec {
           .writeByte(
               (held ? HELD : 0)
                   | (remarks.accruedUnits() == 0 ? 0 : ACCRUES)
-                  | (remarks.isOnlyTerms() ? 0 : REMARKS)
+                  | (remarks.isOnlyTerms() ? 0 : REMARKS) | (remarks.partRule().least() == null ? 0 : LEAST_PART) | (remarks.partRule().isWhole() ? WHOLE : 0)
                   | (endsWithItsDay ? ENDS_WITH_ITS_DAY : 0));
       if (level > 0) {
         date.write(out);
@@ -84,9 +86,21 @@ public final class OrderCodec {
       if (!remarks.isOnlyTerms()) {
         remarks.writeRest(out);
       }
+      Leg least = remarks.partRule().least();
+      if (least != null) {
+        least.write(out);
+      }
     }
 
     private static Remarks readRemarks(int flags, ByteReader in) {
+      Remarks remarks = readAllButPartRule(flags, in);
+      return has(flags, LEAST_PART | WHOLE)
+          ? remarks.splitting(
+              new PartRule(has(flags, LEAST_PART) ? Leg.read(in) : null, has(flags, WHOLE)))
+          : remarks;
+    }
+
+    private static Remarks readAllButPartRule(int flags, ByteReader in) {
       long accruedUnits = has(flags, ACCRUES) ? in.readVarint() : 0;
       if (has(flags, REMARKS)) {
         return Remarks.readRest(accruedUnits, in);

@@ -190,7 +190,7 @@ public enum Refusal {
   HISTORY_FULL(
       "this ledger holds as many open and finished instructions as it may, until old ones pass their keeping time or an operator raises kept_instructions"),
   TOO_MANY_POLICIES(
-      "the ledger has reached its limit of 1,000 sub-trees with a pause of their own"),
+      "the ledger has reached its limit of 1,000 sub-trees with such a setting of their own"),
   /** Worth retrying. */
   MEMORY_FULL(
       "this ledger is at its memory limit, until open work ends or an operator raises memory_mib, or the heap of a process that is short"),

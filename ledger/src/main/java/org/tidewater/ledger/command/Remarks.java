@@ -13,14 +13,16 @@ import org.tidewater.protocol.wire.ByteWriter;
  * @param description its sender's own, which the ledger only keeps and gives back
  * @param pool present while it is only a part of a block, or several parts
  * @param parts those that it was gathered from
+ * @param partRule only its least part ever leaves the ledger, sealed, and only if it is to split
  */
 public record Remarks(
     long accruedUnits,
     Revision priorityRevision,
     String description,
     @Nullable Pool pool,
-    PartList parts) {
-  public static final Remarks NONE = new Remarks(0, Revision.ANY, "", null, PartList.NONE);
+    PartList parts,
+ PartRule partRule) {
+ public static final Remarks NONE = new Remarks(0, Revision.ANY, "", null, PartList.NONE, PartRule.USUAL);
   public static final int MAX_DESCRIPTION_LENGTH = 500;
 
   /** So many instructions under this id are one block, whose reference is the id. */
@@ -50,31 +52,36 @@ public record Remarks(
   }
 
   public Remarks withAccrued(long units) {
-    return new Remarks(units, priorityRevision, description, pool, parts);
+    return new Remarks(units, priorityRevision, description, pool, parts, partRule);
   }
 
   public Remarks seeing(Revision priority) {
-    return new Remarks(accruedUnits, priority, description, pool, parts);
+    return new Remarks(accruedUnits, priority, description, pool, parts, partRule);
   }
 
   public Remarks described(String text, PartList from) {
-    return new Remarks(accruedUnits, priorityRevision, text, pool, from);
+    return new Remarks(accruedUnits, priorityRevision, text, pool, from, partRule);
   }
 
   public Remarks in(@Nullable Pool other) {
-    return new Remarks(accruedUnits, priorityRevision, description, other, parts);
+    return new Remarks(accruedUnits, priorityRevision, description, other, parts, partRule);
+  }
+
+  public Remarks splitting(PartRule rule) {
+    return new Remarks(accruedUnits, priorityRevision, description, pool, parts, rule);
   }
 
   /** What a copy must repeat. Releases up to 0.5.0 kept nothing else of the same request. */
   Remarks terms() {
-    return accruedUnits == 0 ? NONE : NONE.withAccrued(accruedUnits);
+    Remarks terms = accruedUnits == 0 ? NONE : NONE.withAccrued(accruedUnits);
+    return partRule.least() == null ? terms : terms.splitting(new PartRule(partRule.least(), false));
   }
 
   boolean isOnlyTerms() {
     return priorityRevision.equals(Revision.ANY)
         && description.isEmpty()
         && pool == null
-        && parts.equals(PartList.NONE);
+        && parts.equals(PartList.NONE) && !partRule.isWhole();
   }
 
   /** All but its {@link #terms}. */
@@ -89,6 +96,6 @@ public record Remarks(
         new Revision(in.readVarint() - 1),
         Compact.readText(in),
         in.readNullable(Pool::read),
-        new PartList(Compact.readText(in)));
+        new PartList(Compact.readText(in)), PartRule.USUAL);
   }
 }

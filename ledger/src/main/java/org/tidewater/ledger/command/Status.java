@@ -1,6 +1,6 @@
 package org.tidewater.ledger.command;
 
-/** Where an instruction stands. The last five are outcomes, and never change. */
+/** Where an instruction stands. The last six are outcomes, and never change. */
 public enum Status {
   /** On hold. Nothing is locked. */
   HELD,
@@ -19,7 +19,9 @@ public enum Status {
   /** One leg was booked and the other refunded. It takes a party that broke the protocol. */
   IRREGULAR,
   /** It was open in books that went back, and nothing proves that it settled. Nothing moved. */
-  LOST;
+  LOST,
+  /** Some of its parts have settled, and the rest has expired, been cancelled or been lost. */
+  PARTLY_SETTLED;
 
   public boolean isFinal() {
     return compareTo(SETTLED) >= 0;

@@ -89,11 +89,11 @@ public final class Sweeps {
         : Timers.NEVER;
   }
 
-  /** It must follow the section of their table. */
+  /** It must follow the section of their table. Earlier releases stored fewer. */
   public Section section(String tag) {
     return Section.flat(
         tag,
         out -> sweeps.forEach(sweep -> sweep.write(out)),
-        in -> sweeps.forEach(sweep -> sweep.restore(in)));
+        in -> sweeps.stream().takeWhile(_ -> in.remaining() > 0).forEach(sweep -> sweep.restore(in)));
   }
 }

@@ -25,7 +25,8 @@ import org.tidewater.protocol.value.Leg;
  * so it lasts as long as the postings, and is exported and verified with them.
  *
  * @param day since 1970, as is {@code settlementDay}
- * @param cash as it was matched
+ * @param cash as it was matched. Both legs leave out what has settled in parts
+ * @param settledUnits the quantity that had settled in parts, or 0
  * @param accounts the least that holds all of the instruction's. 0.4.0 did not record it
  */
 public record Fail(
@@ -36,13 +37,14 @@ public record Fail(
     FailCause cause,
     Side side,
     @Nullable Leg securities,
-    @Nullable Leg cash,
+    @Nullable Leg cash, long settledUnits,
     String counterparty,
     Subtree accounts) {
   private static final Actor NOBODY = new Actor("", false);
   private static final String WITHDRAWN = "withdrawn ";
   private static final String NO_LEG = "-";
   private static final String UNDER = "under:";
+  private static final String AFTER = "/after:";
 
   public Action toAction() {
     return toAction("");
@@ -87,7 +89,7 @@ public record Fail(
             LocalDate.ofEpochDay(settlementDay).toString(),
             cause.name(),
             side.name(),
-            text(securities),
+            text(securities) + (settledUnits == 0 ? "" : AFTER + settledUnits),
             text(cash),
             counterparty);
     String under = accounts.isWhole() ? "" : UNDER + accounts.top() + " ";
@@ -102,15 +104,15 @@ public record Fail(
     String detail = action.detail().substring(isWithdrawal(action) ? WITHDRAWN.length() : 0);
     int start = detail.startsWith(UNDER) ? detail.indexOf(' ') + 1 : 0;
     String[] words = detail.substring(start).split(" ", 7);
-    return new Fail(
+    String[] securities = words[4].split(AFTER, 2);
+ return new Fail(
         requireNonNull(action.client()),
         action.subject(),
         day(words[0]),
         day(words[1]),
         FailCause.valueOf(words[2]),
         Side.valueOf(words[3]),
-        leg(words[4]),
-        leg(words[5]),
+        leg(securities[0]), leg(words[5]), securities.length == 1 ? 0 : Long.parseLong(securities[1]),
         words[6],
         start == 0
             ? Subtree.WHOLE

@@ -9,7 +9,7 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.table.Damage;
 
 /**
- * The part of a party that is not numbers. Only a hold or a match replaces it.
+ * The part of a party that is not numbers. A usual trade never replaces it.
  *
  * @param sharedDepth as in {@link Cause.Origin}
  * @param stored its reference and order, from {@link StoredOrder}
@@ -24,8 +24,12 @@ public record Details(
     int checksum,
     @Nullable ResolvedLeg gives,
     @Nullable ResolvedLeg gets,
-    HoldState hold,
-    @Nullable EarlierVersions earlier) {
+    Extras extras) {
+  /** What a usual instruction has none of. */
+  record Extras(HoldState hold, @Nullable EarlierVersions earlier, Division division) {
+    static final Extras NONE = new Extras(HoldState.NEVER_HELD, null, Division.NONE);
+  }
+
   static Details of(
       Cause.Origin origin, byte[] stored, @Nullable ResolvedLeg gives, @Nullable ResolvedLeg gets) {
     int checksum = Damage.checksum(stored, 0, stored.length);
@@ -36,8 +40,7 @@ public record Details(
         checksum,
         gives,
         gets,
-        HoldState.NEVER_HELD,
-        null);
+        Extras.NONE);
   }
 
   @Override
@@ -61,14 +64,22 @@ public record Details(
   }
 
   Details giving(@Nullable ResolvedLeg other) {
-    return new Details(client, sharedDepth, stored, checksum, other, gets, hold, earlier);
+    return new Details(client, sharedDepth, stored, checksum, other, gets, extras);
   }
 
   Details with(HoldState next) {
-    return new Details(client, sharedDepth, stored, checksum, gives, gets, next, earlier);
+    return with(new Extras(next, extras.earlier, extras.division));
   }
 
   Details after(@Nullable EarlierVersions versions) {
-    return new Details(client, sharedDepth, stored, checksum, gives, gets, hold, versions);
+    return with(new Extras(extras.hold, versions, extras.division));
+  }
+
+  Details with(Division next) {
+    return with(new Extras(extras.hold, extras.earlier, next));
+  }
+
+  Details with(Extras next) {
+    return new Details(client, sharedDepth, stored, checksum, gives, gets, next);
   }
 }

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.instruction;
 
+import org.tidewater.ledger.book.Account;
+import org.tidewater.ledger.book.ResolvedLeg;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
@@ -47,9 +49,9 @@ public final class Dues {
   /** Just before the leg is marked as booked. */
   public void booked(InstructionRow row, Direction direction) {
     if (row.isCounted()) {
-      change(row, direction, -1);
-    }
-  }
+ changeLive(row, direction, -1);
+ }
+ }
 
   /** Just before the instruction is marked as finished. */
   public void finished(InstructionRow row) {
@@ -67,8 +69,10 @@ public final class Dues {
   }
 
   private void recount(InstructionRow row, Runnable change) {
-    booked(row, OUT);
-    booked(row, IN);
+    if (row.isCounted()) {
+ change(row, OUT, -1);
+ change(row, IN, -1);
+ }
     change.run();
     if (row.isCounted()) {
       change(row, OUT, 1);
@@ -100,7 +104,17 @@ public final class Dues {
     uncountedCount--;
   }
 
+  /** The parts that follow its live one are due too. */
   private void change(InstructionRow row, Direction direction, int sign) {
+    changeLive(row, direction, sign);
+    long later = row.remaining(direction) - row.units(direction);
+    if (later > 0 && !row.isFinished()) {
+      Account account = book.account(row.firstAccount(direction));
+      book.countDue(ResolvedLeg.of(account, row.asset(direction), later), direction, sign);
+    }
+  }
+
+  private void changeLive(InstructionRow row, Direction direction, int sign) {
     if (row.has(direction) && !row.isFinished() && !row.isBooked(direction)) {
       book.countDue(row.stake(direction, book), direction, sign);
     }

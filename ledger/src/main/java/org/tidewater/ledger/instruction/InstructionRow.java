@@ -1,5 +1,7 @@
 package org.tidewater.ledger.instruction;
 
+import org.tidewater.ledger.command.Match;
+import org.tidewater.protocol.value.Tree;
 import static java.util.Objects.requireNonNull;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
@@ -69,6 +71,7 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
   private static final Field MAY_BE_WAITING = LAYOUT.flag();
   private static final Field PREDATES_LOSS = LAYOUT.flag();
   private static final Field AWAITS_CLAIM = LAYOUT.flag();
+  private static final Field DIVIDED = LAYOUT.flag();
   private static final Field INSTRUCTED_DEADLINE = LAYOUT.moment();
   private static final Field BLOCKERS = LAYOUT.bits(16);
   private static final Field SCALED_FOR = LAYOUT.bits(31);
@@ -186,7 +189,7 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
 
   /** Null unless it has replaced another version. */
   public @Nullable EarlierVersions earlier() {
-    return is(AMENDED) ? details().earlier() : null;
+    return is(AMENDED) ? details().extras().earlier() : null;
   }
 
   public void follow(EarlierVersions earlier) {
@@ -241,8 +244,13 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
                 StoredOrder.encode(reference(), order, new ByteWriter()),
                 delivers ? block : old.gives(),
                 delivers ? old.gets() : block)
-            .with(old.hold())
-            .after(old.earlier()));
+            .with(old.extras()));
+    Division.Progress progress = division().progress();
+    if (progress != null) {
+      // An ISIN that is in issue keeps its decimals, so no part has settled. It begins again.
+      setUnits(delivers ? IN : OUT, progress.cashUnits());
+      divide(division().at(null));
+    }
   }
 
   /** Whether its decimals are known to be right while so many are listed. It only saves looking. */
@@ -302,6 +310,60 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
     int second = cutOffSecond(calendar);
     long cutOffMillis = calendar.millisAt(calendar.firstOpenAfter(afterMillis, second), second);
     return new Deadline(Math.min(cutOffMillis, deadline().epochMillis()));
+  }
+
+  // Its parts.
+
+  /** Whether either side has offered parts, or one has been found. */
+  public boolean isDivided() {
+    return is(DIVIDED);
+  }
+
+  public Division division() {
+    return isDivided() ? details().extras().division() : Division.NONE;
+  }
+
+  public void divide(Division next) {
+    set(DIVIDED, true);
+    replace(details().with(next));
+  }
+
+  public boolean isInParts() {
+    return division().progress() != null;
+  }
+
+  /** The units of a leg that have yet to settle, with those of the live attempt. */
+  public long remaining(Direction direction) {
+    Division.Progress progress = division().progress();
+    return progress == null ? units(direction) : progress.remainingIn(tree(direction));
+  }
+
+  /** For a trade with one account on each leg, and no claim on funds. */
+  public void takePart(long quantity, long cashUnits) {
+    setUnits(directionIn(Tree.SECURITIES), quantity);
+    setUnits(directionIn(Tree.CASH), cashUnits);
+  }
+
+  /** Whether both legs of its live part are booked, and that is not the last. */
+  public boolean awaitsNextPart() {
+    return isDivided() && !lacksALeg() && remaining(securities()) > units(securities());
+  }
+
+  /** With its live part, if both legs of that are booked. Null unless it is in parts. */
+  public Division.@Nullable Progress progress() {
+    Division.Progress before = division().progress();
+    return before == null || lacksALeg()
+        ? before
+        : before.after(new Match.Part(hash(), units(securities()), cashUnits(), decidedMillis()));
+  }
+
+  /** The direction of a trade's securities. */
+  public Direction securities() {
+    return directionIn(Tree.SECURITIES);
+  }
+
+  private Direction directionIn(Tree tree) {
+    return tree(OUT) == tree ? OUT : IN;
   }
 
   // How far it has come.
@@ -408,7 +470,7 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
   }
 
   public HoldState hold() {
-    return is(WAS_HELD) ? details().hold() : HoldState.NEVER_HELD;
+    return is(WAS_HELD) ? details().extras().hold() : HoldState.NEVER_HELD;
   }
 
   public void setHold(HoldState hold) {

@@ -65,6 +65,11 @@ public interface LegsRow extends Legs, Fields {
     return get(direction, At.GIVES.units(), At.GETS.units());
   }
 
+  /** Not for a block. */
+  default void setUnits(Direction direction, long units) {
+    set(direction == Direction.OUT ? At.GIVES.units() : At.GETS.units(), units);
+  }
+
   @Override
   default boolean has(Direction direction) {
     return units(direction) != 0;

@@ -16,6 +16,7 @@ public final class Summaries {
   /** How it ends, having booked these legs, if it will book no more. */
   public static Ending ending(InstructionRow row, long expiryMillis) {
     Status status = status(row);
+ Status rest = status == Status.PARTLY_SETTLED ? unsettled(row) : null;
     return new Ending(
         row.reference(),
         row.details().stored(),
@@ -25,21 +26,22 @@ public final class Summaries {
         row.instructedDeadlineMillis(),
         status,
         row.isCancelRequested(),
-        status == Status.LOST
-            ? new AsLost(row.hold().outlastsAnApproval(), row.priority(), false)
+        status == Status.LOST || rest == Status.LOST ? new AsLost(row.hold().outlastsAnApproval(), row.priority(), false)
             : null,
         timeline(row, expiryMillis),
-        match(row),
-        row.takersDate());
+        match(row, rest), row.takersDate());
   }
 
   private static Status status(InstructionRow row) {
     if (row.hasBookedALeg()) {
       return row.lacksALeg() ? Status.IRREGULAR : Status.SETTLED;
     }
-    return row.course() == Course.CANCELLING
-        ? Status.CANCELLED
-        : row.predatesLoss() ? Status.LOST : Status.EXPIRED;
+    Division.Progress progress = row.division().progress();
+    return progress != null && progress.number() > 0 ? Status.PARTLY_SETTLED : unsettled(row);
+  }
+
+  private static Status unsettled(InstructionRow row) {
+    return row.course() == Course.CANCELLING ? Status.CANCELLED : row.predatesLoss() ? Status.LOST : Status.EXPIRED;
   }
 
   public static Milestones timeline(InstructionRow row, long expiryMillis) {
@@ -54,10 +56,15 @@ public final class Summaries {
   }
 
   public static @Nullable Match match(InstructionRow row) {
+ return match(row, null);
+ }
+
+ private static @Nullable Match match(InstructionRow row, @Nullable Status rest) {
     if (!row.isByName()) {
       return null;
     }
     EarlierVersions earlier = row.earlier();
+    Division.Progress progress = row.progress();
     boolean hasConfirmed =
         (row.wasAnsweredLate() && row.phase() == Phase.ENDING)
             || row.pairing() == Pairing.PAIRED
@@ -67,11 +74,11 @@ public final class Summaries {
         hasConfirmed && !row.isMatched(),
         row.counterpartyCancels(),
         row.original(),
-        earlier == null ? 0 : earlier.replacedMillis(),
-        null);
+        earlier == null ? 0 : earlier.replacedMillis(), progress == null ? null : progress.done().ending(rest));
   }
 
   public static Match.Agreed agreed(InstructionRow row) {
-    return new Match.Agreed(row.cashUnits(), row.deadline(), row.jointDate());
+    Division.Progress progress = row.progress();
+    return new Match.Agreed(progress == null ? row.cashUnits() : progress.cashUnits(), row.deadline(), row.jointDate());
   }
 }

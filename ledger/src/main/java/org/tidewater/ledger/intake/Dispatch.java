@@ -1,5 +1,6 @@
 package org.tidewater.ledger.intake;
 
+import org.tidewater.ledger.partial.Partials;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ import org.tidewater.protocol.wire.ByteWriter;
 public record Dispatch(
     Context context,
     Book book,
-    Allocator allocator,
+    Allocator allocator, Partials partials,
     Journal journal,
     Restrictions restrictions,
     Roster roster,
@@ -73,7 +74,8 @@ public record Dispatch(
       case Clearing word -> rebuild.clear(word);
       case Command.RaiseLimit raise -> context.raiseLimit(raise.limit(), raise.value());
       case Command.SetPause change -> allocator.pauses().policies().change(change, book);
-      case Command.Shipped pages -> journal.note(pages);
+      case Command.SetPartials change -> partials.change(change);
+ case Command.Shipped pages -> journal.note(pages);
       case Command.Amended found -> refusals.note(found);
       case Command.Publish change -> publisher.publish(change);
       case Command.MemoryShare share -> context.memory().takeShare(share);

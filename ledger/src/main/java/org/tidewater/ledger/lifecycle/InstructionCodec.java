@@ -1,5 +1,6 @@
 package org.tidewater.ledger.lifecycle;
 
+import org.tidewater.ledger.instruction.Division;
 import java.util.List;
 import org.tidewater.ledger.agreement.AgreementRow.Pairing;
 import org.tidewater.ledger.attempt.AttemptRow.Getting;
@@ -50,6 +51,9 @@ final class InstructionCodec {
   private static final int TAGGED = 0x20;
   private static final int AWAITS_CLAIM = 0x04;
   private static final int PREDATES_LOSS = 0x02;
+
+  /** Among the flags of its naming: a {@link Division} follows, and then its legs in force. */
+  private static final int DIVIDED = 4;
 
   private InstructionCodec() {}
 
@@ -155,8 +159,12 @@ final class InstructionCodec {
     row.ownSecret().write(out.writeVarint(row.pair()));
     out.writeInt(row.original()).writeEnum(row.pairing()).writeVarint(row.lastGuessEndMillis());
     out.writeBoolean(row.asksToCancel()).writeBoolean(row.counterpartyCancels());
-    out.writeByte((row.hasBid() ? 1 : 0) | (row.wasAnsweredLate() ? 2 : 0));
+    out.writeByte((row.hasBid() ? 1 : 0) | (row.wasAnsweredLate() ? 2 : 0) | (row.isDivided() ? DIVIDED : 0));
     Summaries.agreed(row).write(row.instructedDeadlineMillis(), out);
+    if (row.isDivided()) {
+      row.division().write(out);
+      out.writeVarint(row.units(row.securities())).writeVarint(row.cashUnits());
+    }
   }
 
   private static void readNaming(InstructionRow row, ByteReader in, Order.Settle order, Book book) {
@@ -181,6 +189,10 @@ final class InstructionCodec {
     row.agreeOn(agreed.deadline(), agreed.date());
     if (row.paysOtherThan(agreed.cashUnits())) {
       row.pay(agreed.cashUnits(), book);
+    }
+    if ((flags & DIVIDED) != 0) {
+      row.divide(Division.read(in));
+      row.takePart(in.readVarint(), in.readVarint());
     }
   }
 

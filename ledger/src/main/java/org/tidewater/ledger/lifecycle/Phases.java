@@ -1,5 +1,6 @@
 package org.tidewater.ledger.lifecycle;
 
+import org.tidewater.ledger.partial.Partials;
 import static org.tidewater.protocol.value.Direction.OUT;
 
 import org.tidewater.ledger.admission.Pacer;
@@ -36,11 +37,14 @@ public record Phases(
     Days days,
     Rescaling rescaling,
     Naming naming,
-    Revocations revocations,
-    Departures departures) {
+    Revocations revocations, Partials partials, Departures departures) {
   /** Goes from phase to phase until it has to wait. */
   public void advance(InstructionRow row) {
     revocations.placeHolds(row);
+    if (row.awaitsNextPart()) {
+      enter(row, Phase.DUE);
+      partials.goOn(row);
+    }
 
     allocator.runTimer(row, row.phase() == Phase.ASKING);
     if (row.isOpen() && !row.hasLock()) {
@@ -53,7 +57,7 @@ public record Phases(
     } while (next != row.phase());
   }
 
-  /** Its scale, its guess and its pairing. An attempt that has a lock keeps them all. */
+  /** Its scale, its guess, its pairing and its parts. An attempt that has a lock keeps them all. */
   private void reviewTerms(InstructionRow row) {
     if (rescaling.reviewBlocker(row)) {
       rescaling.advance(row);
@@ -63,6 +67,10 @@ public record Phases(
     }
     if (row.pairing() == Pairing.PAIRED && imposed(row) == Phase.ENDING) {
       naming.awaitAnswer(row);
+    }
+    if (partials.review(row)) {
+      enter(row, Phase.DUE);
+      partials.begin(row);
     }
   }
 
@@ -232,7 +240,7 @@ public record Phases(
     if (!waits) {
       return Phase.DUE;
     }
-    timers.set(row, Math.min(reviewClaim(row), lastMillis(row)));
+    timers.set(row, Math.min(Math.min(reviewClaim(row), partials.nextLookMillis(row)), lastMillis(row)));
     return row.phase();
   }
 

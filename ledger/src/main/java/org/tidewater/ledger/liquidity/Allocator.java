@@ -260,6 +260,15 @@ public final class Allocator {
     }
   }
 
+  /** Before its stake shrinks to a part. If it is covered then, no credit has done that. */
+  public void needsLess(Claimant one) {
+    boolean wasShort = one.claim() == Claim.WAITING;
+    leave(one);
+    if (wasShort) {
+      one.forgivePause();
+    }
+  }
+
   /** One that left while it owed a pause takes its place again. */
   public void returnToLine(Claimant one) {
     if (one.owesPause()) {

@@ -108,7 +108,7 @@ public abstract class Claimant extends Row {
   }
 
   /** While it waits. */
-  final long joinedMillis() {
+  public final long joinedMillis() {
     return get(CLAIM_MILLIS);
   }
 
@@ -152,6 +152,10 @@ public abstract class Claimant extends Row {
   final void owePause() {
     setPauseEnd(claim() == Claim.PAUSED ? pauseEndMillis() : 0);
     set(OWES_PAUSE, true);
+  }
+
+  final void forgivePause() {
+    set(OWES_PAUSE, false);
   }
 
   /** How often it has put its next attempt off for a moment. */

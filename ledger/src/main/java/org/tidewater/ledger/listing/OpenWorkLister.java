@@ -1,5 +1,6 @@
 package org.tidewater.ledger.listing;
 
+import org.tidewater.protocol.value.Direction;
 import static java.util.Objects.requireNonNull;
 
 import java.util.AbstractList;
@@ -98,7 +99,7 @@ public final class OpenWorkLister {
     Predicate<InstructionRow> isRevoked = naming.frozenIsRevoked();
     FreeBalances balances = book.frozenFreeBalances();
     Predicate<InstructionRow> isCovered =
-        row -> balances.covers(requireNonNull(row.order().gives()));
+        row -> balances.covers(requireNonNull(row.order().gives()).totalling(row.units(Direction.OUT)));
     return () -> {
       List<Listed> listed = new ArrayList<>();
       Tally counts = new Tally();
@@ -190,7 +191,7 @@ public final class OpenWorkLister {
       case HELD -> Stage.HELD;
       case SCHEDULED -> Stage.SCHEDULED;
       case PENDING -> Stage.PENDING;
-      case SETTLED, EXPIRED, CANCELLED, IRREGULAR, LOST ->
+      case SETTLED, EXPIRED, CANCELLED, IRREGULAR, LOST, PARTLY_SETTLED ->
           throw new IllegalStateException("not open");
     };
   }

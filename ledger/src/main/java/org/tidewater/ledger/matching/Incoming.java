@@ -228,7 +228,7 @@ final class Incoming implements Counterparties.Listener {
 
   private void onAgreed(Listing issuer) {
     listings.change(issuer, State.MATCHED, issuer.hash());
-    outgoing.repeatCancel(issuer);
+    outgoing.repeatAfterMatch(issuer);
     principals.matched(issuer.holder(), issuer.settling(), issuer.agreed());
   }
 
@@ -261,10 +261,11 @@ final class Incoming implements Counterparties.Listener {
     }
   }
 
-  /** All but a cancel come from a ledger that has restarted, and may have forgotten the match. */
+  /** All but a cancel or a split come from a ledger that has restarted, and may have forgotten the match. */
   private void whileMatched(Listing own, Note note) {
     switch (note) {
       case Note.Cancel _ -> counterpartyCancels(own);
+      case Note.Split split -> principals.counterpartySplits(own.holder(), split.offer());
       case Note.Withdraw denial when !own.isIssuer() -> onDenied(own, denial.expiredMillis());
       case Note.Answer answer when !answer.agrees() && answer.taker() == own.taker() ->
           onDenied(own, answer.expiredMillis());

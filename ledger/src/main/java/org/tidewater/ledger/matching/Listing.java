@@ -1,5 +1,6 @@
 package org.tidewater.ledger.matching;
 
+import static java.util.Objects.requireNonNull;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.MatchTerms;
@@ -55,7 +56,8 @@ final class Listing extends Row {
     WITHDRAW,
     RETURN,
     INVITE,
-    REPLACE;
+    REPLACE,
+    SPLIT;
 
     @SuppressWarnings("EnumOrdinal")
     private long bit() {
@@ -102,7 +104,7 @@ final class Listing extends Row {
   private static final Field AGREED_DEADLINE = LAYOUT.sideMoment();
   private static final Field AGREED_OFFSET = LAYOUT.sideBits(16);
   private static final Field SECOND_LOOK = LAYOUT.sideMoment();
-  private static final Field OWED = LAYOUT.sideBits(10);
+  private static final Field OWED = LAYOUT.sideBits(11);
   private static final Field RETURNED = LAYOUT.sideBits(1);
   private static final Field OFFERED = LAYOUT.sideBits(1);
   private static final Field RECALLED = LAYOUT.sideBits(1);
@@ -460,7 +462,7 @@ final class Listing extends Row {
     set(OWED, owes ? get(OWED) | note.bit() : get(OWED) & ~note.bit());
   }
 
-  Note note(Owed owed, Expiries expiries) {
+  Note note(Owed owed, Expiries expiries, Principals principals) {
     return switch (owed) {
       case OFFER ->
           state() == State.MATCHED
@@ -471,6 +473,7 @@ final class Listing extends Row {
       case AGREE -> new Note.Answer(hash(), taker(), true, 0);
       case RETRACT -> new Note.Answer(hash(), taker(), false, expiries.throughMillis(pair()));
       case CANCEL -> new Note.Cancel(hash());
+      case SPLIT -> new Note.Split(hash(), requireNonNull(principals.partOffer(holder())));
       case WITHDRAW -> new Note.Withdraw(offer(), expiries.throughMillis(pair()));
       case REPLACE -> new Note.Replace(offer(), taker());
       case RETURN -> new Note.Return(hash());

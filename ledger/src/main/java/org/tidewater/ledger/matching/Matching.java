@@ -52,7 +52,7 @@ public final class Matching {
     this.principals = principals;
     fit = new Fit(context.ladder(), context::rulebook);
     listings = new Listings(context, fit, principals::slotOf);
-    outgoing = new Outgoing(context, counterparties, listings, this::isChangingEpoch);
+    outgoing = new Outgoing(context, counterparties, listings, principals, this::isChangingEpoch);
     room = new Room(context, counterparties, listings, outgoing);
     crossings = new Crossings(context, listings, fit);
     choices = new Choices(context, listings, fit, crossings);
@@ -326,6 +326,18 @@ public final class Matching {
     return state == State.CONFIRMING || state == State.MATCHED;
   }
 
+  /** The ticket under which an instruction is matched. */
+  public HashLock ticketOf(int party) {
+    return listings.ofParty(party).hash();
+  }
+
+  /** Tells the other side of a match what {@link Principals#partOffer} now gives. */
+  public void split(int party) {
+    Listing own = listings.ofParty(party);
+    outgoing.owe(own, Owed.SPLIT);
+    outgoing.send(own.pair());
+  }
+
   /** One that has confirmed a taker first hears whether it is matched. */
   public void cancel(int party) {
     Listing own = listings.ofParty(party);
@@ -401,7 +413,8 @@ public final class Matching {
     boolean withdraws = own.state() == State.OPEN && own.isOffered();
     boolean hasHeir = own.state() == State.OPEN && own.taker() != 0;
     outgoing.drop(own, Owed.OFFER);
-    if (withdraws || own.firstOwed() != null) {
+ outgoing.drop(own, Owed.SPLIT);
+ if (withdraws || own.firstOwed() != null) {
       listings.change(own, State.CLOSED, own.hash());
     } else {
       listings.remove(own);

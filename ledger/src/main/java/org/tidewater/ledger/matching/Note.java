@@ -1,5 +1,6 @@
 package org.tidewater.ledger.matching;
 
+import org.tidewater.ledger.seal.PartOffer;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.seal.Mark;
@@ -66,6 +67,9 @@ sealed interface Note {
   /** As {@link Withdraw}, for an amended offer. {@code heir} starts its next hash. */
   record Replace(HashLock hash, long heir) implements Note {}
 
+  /** Its sender will go on with the matched trade in parts. It takes level 3. */
+  record Split(HashLock hash, PartOffer offer) implements Note {}
+
   /** For a reader of that level. */
   default byte[] toBytes(int level) {
     ByteWriter out = new ByteWriter(Counterparty.BODY_BYTES);
@@ -87,6 +91,7 @@ sealed interface Note {
       }
       case Confirm confirm -> confirm.settling().write(out.writeByte(4).writeLong(confirm.taker()));
       case Cancel _ -> out.writeByte(5);
+      case Split split -> split.offer().write(out.writeByte(23));
       case Hint hint -> hint.terms().write(out.writeByte(9));
       case Replace replace -> out.writeByte(10).writeLong(replace.heir());
       case Return _ -> out.writeByte(7);
@@ -138,6 +143,7 @@ sealed interface Note {
               new Deadline(in.readVarint()),
               SettlementDate.read(in),
               new Mark(in.readVarint(), in.readVarint()));
+      case 23 -> new Split(hash, PartOffer.read(in));
       default -> throw new MalformedException("no such note");
     };
   }

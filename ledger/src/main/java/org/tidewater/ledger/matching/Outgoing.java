@@ -1,5 +1,6 @@
 package org.tidewater.ledger.matching;
 
+import org.tidewater.protocol.value.Dialect;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.IntPredicate;
@@ -34,10 +35,12 @@ final class Outgoing {
   private final NoteRates rates;
   final Expiries expiries;
 
+  private final Principals principals;
   private final IntPredicate mustWait;
 
   Outgoing(
-      Context context, Counterparties counterparties, Listings listings, IntPredicate mustWait) {
+      Context context, Counterparties counterparties, Listings listings, Principals principals, IntPredicate mustWait) {
+ this.principals = principals;
     this.context = context;
     this.mustWait = mustWait;
     this.owing = new NoteQueue(listings);
@@ -51,15 +54,21 @@ final class Outgoing {
     set(listing, note, true);
   }
 
-  /** A note that may have been lost, and the cancel that followed it. */
+  /** A note that may have been lost, and those that followed the match. */
   void repeat(Listing own, Owed note) {
     owe(own, note);
-    repeatCancel(own);
-  }
+    repeatAfterMatch(own);
+ }
 
-  void repeatCancel(Listing own) {
-    if (own.cancels() && own.state() == State.MATCHED) {
+  void repeatAfterMatch(Listing own) {
+    if (own.state() != State.MATCHED) {
+      return;
+    }
+    if (own.cancels()) {
       owe(own, Owed.CANCEL);
+    }
+    if (principals.partOffer(own.holder()) != null) {
+      owe(own, Owed.SPLIT);
     }
   }
 
@@ -122,7 +131,9 @@ final class Outgoing {
     for (Listing listing = next(pair); listing != null; listing = next(pair)) {
       Owed note = requireNonNull(listing.firstOwed());
       // With no card the note is lost. A next card begins an epoch, which says all again.
-      if (to.isLive() && !to.send(listing.note(note, expiries).toBytes(to.level()))) {
+      // So is a SPLIT before a session has shown its level. The other side's reminder repeats it.
+      boolean isLost = !to.isLive() || (note == Owed.SPLIT && to.level() < Dialect.THIRD_LEVEL);
+      if (!isLost && !to.send(listing.note(note, expiries, principals).toBytes(to.level()))) {
         break;
       }
       drop(listing, note);

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.matching;
 
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.seal.PartOffer;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.seal.Mark;
@@ -33,6 +35,12 @@ public interface Principals {
   void unpaired(int party, boolean mayHaveMatched);
 
   void counterpartyCancels(int party);
+
+  /** Null unless it has said that it will go on in parts. */
+  @Nullable PartOffer partOffer(int party);
+
+  /** The other side of a match has said so. */
+  void counterpartySplits(int party, PartOffer offer);
 
   /** Nobody else has a say in its cancel any more. */
   void cancelled(int party);

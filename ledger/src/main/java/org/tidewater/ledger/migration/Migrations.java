@@ -27,9 +27,18 @@ public final class Migrations {
     // Steps from version 5, which 0.5.0 wrote, to version 6.
     new OldQuarantine(sections).migrate();
     dropCountOfFailedBids(sections);
+    keepOpenTradesWhole(sections);
     OldCounterparties.migrate(sections, config, OldDateDoors.migrate(sections));
 
     return sections;
+  }
+
+  /** Any of them may have said NPAR, which was not kept. */
+  private static void keepOpenTradesWhole(StoredSections sections) {
+    if (sections.has("instructions")) {
+      long lastNumber = sections.read("instructions").readLong();
+      sections.put("old-instructions", out -> out.writeLong(lastNumber));
+    }
   }
 
   private static void dropCountOfFailedBids(StoredSections sections) {

@@ -1,5 +1,9 @@
 package org.tidewater.ledger.naming;
 
+import org.tidewater.protocol.value.Dialect;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.ledger.seal.PartKey;
+import org.tidewater.ledger.seal.PartOffer;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -388,6 +392,36 @@ public final class Naming implements Principals {
     InstructionRow row = table.at(party);
     row.noteCounterpartysCancel();
     driver.changed(row);
+  }
+
+  /** Whether the other side of a match could read a SPLIT now. */
+  public boolean mayOfferParts(InstructionRow row) {
+    Counterparty other = counterparties.get(row.pair());
+    return other.isLive() && other.level() >= Dialect.THIRD_LEVEL;
+  }
+
+  /** Binds a matched instruction to go on in parts of at least this size, if the other side will. */
+  public void offerParts(InstructionRow row, Leg least) {
+    int link = PartKey.linkOf(matching.ticketOf(row.slot()));
+    Mark mark = context.seals().hide(markOf(row.client(), row.reference(), row.ownSecret()), PartKey.veil(link));
+    PartKey key = PartKey.of(row.ownSecret(), context.hasher());
+    row.divide(row.division().offering(new PartOffer(least, key, mark.reference()), link));
+    matching.split(row.slot());
+  }
+
+  @Override
+  public @Nullable PartOffer partOffer(int party) {
+    return table.at(party).division().own();
+  }
+
+  /** Only the first counts, so the step never changes. */
+  @Override
+  public void counterpartySplits(int party, PartOffer offer) {
+    InstructionRow row = table.at(party);
+    if (row.kind() == Kind.TRADE && row.division().theirs() == null) {
+      row.divide(row.division().hearing(offer));
+      driver.advance(row);
+    }
   }
 
   @Override

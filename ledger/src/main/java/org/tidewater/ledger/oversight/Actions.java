@@ -87,6 +87,8 @@ public final class Actions {
       case Command.RaiseLimit raise -> plain(Verb.RAISE_LIMIT, lower(raise.limit()), raise.value());
       case Command.SetPause(var subtree, var policy, _) ->
           plain(Verb.SET_PAUSE, name(subtree), policy == null ? "inherit" : lower(policy));
+      case Command.SetPartials(var subtree, var isOn, _) ->
+          plain(Verb.SET_PARTIALS, name(subtree), isOn == null ? "inherit" : isOn ? "on" : "off");
       case Command.RequireTotals rule ->
           plain(Verb.SET_TOTALS_RULE, "", rule.required() ? "required" : "waived");
       case Clearing.Allocate(var hash, var asset, var side, var account) ->

@@ -1,5 +1,9 @@
 package org.tidewater.ledger.recovery;
 
+import java.util.Map;
+import java.util.Optional;
+import org.tidewater.ledger.partial.Partials;
+import java.util.TreeMap;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -60,12 +64,16 @@ public final class LostWork implements OldWork {
   private final Attempts<InstructionRow> attempts;
   private final Days days;
   private final Naming naming;
-  private final Oversight oversight;
+  private final Partials partials;
+ private final Oversight oversight;
   private final Traces traces;
   private final Driver driver;
 
   /** The numbers of those that have no outcome yet. It follows from their rows. */
   private final NavigableSet<Long> open = new TreeSet<>();
+
+  /** The same, by the offer of the part that each may seek. Its row goes by another hash. */
+  private final Map<HashLock, Long> byNextPart = new TreeMap<>();
 
   private Owed owed = Owed.NOTHING;
 
@@ -78,8 +86,7 @@ public final class LostWork implements OldWork {
       InstructionTimers timers,
       Attempts<InstructionRow> attempts,
       Days days,
-      Naming naming,
-      Oversight oversight,
+      Naming naming, Partials partials, Oversight oversight,
       Traces traces,
       Driver driver) {
     this.context = context;
@@ -91,6 +98,7 @@ public final class LostWork implements OldWork {
     this.attempts = attempts;
     this.days = days;
     this.naming = naming;
+ this.partials = partials;
     this.oversight = oversight;
     this.traces = traces;
     this.driver = driver;
@@ -144,11 +152,13 @@ public final class LostWork implements OldWork {
   @Override
   public void add(InstructionRow row) {
     open.add(table.enrol(row));
+ Optional.ofNullable(traces.offerOfNextPart(row)).ifPresent(offer -> byNextPart.put(offer, row.number()));
   }
 
   @Override
   public void remove(InstructionRow row) {
     open.remove(row.number());
+ Optional.ofNullable(traces.offerOfNextPart(row)).ifPresent(byNextPart::remove);
   }
 
   /** A rebuild has dropped every record, and will begin anew with each counterparty. */
@@ -181,8 +191,8 @@ public final class LostWork implements OldWork {
     Stream.of(true, false)
         .flatMap(holdsSecret -> table.players(hash, holdsSecret).stream())
         .filter(InstructionRow::predatesLoss)
-        .toList()
-        .forEach(driver::advance);
+        .toList().forEach(driver::advance);
+    Optional.ofNullable(byNextPart.get(hash)).map(table::get).ifPresent(driver::advance);
   }
 
   /** For legs that nobody sought. An instruction by name may not know its hash yet. */
@@ -227,7 +237,7 @@ public final class LostWork implements OldWork {
     Traces.Trace trace = traces.seek(old);
     if (trace instanceof Traces.Legs found && found.isItsOwn() && found.isWhole()) {
       book(row, found);
-      return true;
+ return !row.lacksALeg() || resolve(row);
     }
     row.setAwaitsClaim(
         switch (trace) {
@@ -251,14 +261,20 @@ public final class LostWork implements OldWork {
     return !waits;
   }
 
-  /** Gives it all its legs. It must have no record. */
+  /** Gives it all the legs of the whole, or of its next part. It must have no record. */
   void book(InstructionRow row, Traces.Legs found) {
     traces.forgetSeeks(OldRequest.of(row));
+    remove(row);
+    if (found.isPart()) {
+      partials.found(row, found.legs());
+    }
     if (row.isByName()) {
       naming.found(row, found.hash(), found.legs());
     }
-    long cutoffMillis = found.legs().getFirst().attempt().cutoff().epochMillis();
-    days.withdrawFailsAfter(row, cutoffMillis - context.ladder().furthestCutoffMillis());
+    if (!row.isInParts() || row.remaining(row.securities()) == row.units(row.securities())) {
+      long cutoffMillis = found.legs().getFirst().attempt().cutoff().epochMillis();
+      days.withdrawFailsAfter(row, cutoffMillis - context.ladder().furthestCutoffMillis());
+    }
     for (Settlement leg : found.legs()) {
       if (!row.isBooked(leg.direction())) {
         SuspenseEntry entry = rebuild.suspense().find(found.hash(), leg.direction(), leg.leg());
@@ -270,7 +286,11 @@ public final class LostWork implements OldWork {
         attempts.markBooked(row, leg.direction());
       }
     }
-    context.later(() -> offer(found.hash()));
+    if (row.awaitsNextPart()) {
+ partials.goOn(row);
+ }
+ add(row);
+ context.later(() -> offer(found.hash()));
   }
 
   private static Split accountsOf(ResolvedLeg stake) {

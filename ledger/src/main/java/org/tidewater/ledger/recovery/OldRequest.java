@@ -1,5 +1,7 @@
 package org.tidewater.ledger.recovery;
 
+import org.tidewater.ledger.instruction.Division;
+import org.tidewater.protocol.value.Tree;
 import static java.util.Objects.requireNonNull;
 
 import java.util.EnumMap;
@@ -32,6 +34,7 @@ import org.tidewater.protocol.value.Secret;
  * @param hash the only one that it can have settled under, or null if it may have matched since
  * @param lacking its legs that these books have not booked
  * @param lastCutoff of the last attempt that these books know it to have locked for
+ * @param part the number of the part that it seeks by its mark, or {@link #WHOLE}
  */
 record OldRequest(
     ClientId client,
@@ -40,7 +43,22 @@ record OldRequest(
     @Nullable Secret own,
     @Nullable HashLock hash,
     Map<Direction, Leg> lacking,
-    @Nullable Cutoff lastCutoff) {
+    @Nullable Cutoff lastCutoff, int part) {
+  /** It may yet have gone on in parts that these books know nothing of. */
+  private static final int WHOLE = -1;
+
+  /** It knows the hash and the legs of its live part. */
+  private static final int KNOWN_PART = -2;
+
+
+  /** The part that this row must seek by its mark, if there is one. */
+  static int partOf(InstructionRow row) {
+    Division.Progress progress = row.division().progress();
+    if (progress == null) {
+      return WHOLE;
+    }
+    return row.division().isAgreed() ? KNOWN_PART : progress.number();
+  }
 
   static OldRequest of(InstructionRow row) {
     Map<Direction, Leg> lacking = new EnumMap<>(Direction.class);
@@ -54,9 +72,9 @@ record OldRequest(
         row.reference(),
         row.order(),
         row.isByName() ? row.ownSecret() : null,
-        row.isByName() && !row.isMatched() ? null : row.hash(),
+        (row.isByName() && !row.isMatched()) || partOf(row) >= 0 ? null : row.hash(),
         lacking,
-        row.isDecoy() ? null : row.lastCutoff());
+        row.isDecoy() ? null : row.lastCutoff(), partOf(row));
   }
 
   static OldRequest of(Command.Instruct request, Order.Settle order, Hasher hasher) {
@@ -76,9 +94,25 @@ record OldRequest(
         request.reference(),
         order,
         hash == null ? requireNonNull(own) : null,
-        hash,
-        lacking,
-        null);
+        hash, lacking, null, WHOLE);
+  }
+
+  boolean isBlock() {
+    return Stream.of(order.securities(), order.cash()).anyMatch(leg -> leg != null && leg.allocations().size() > 1);
+  }
+
+  boolean isPart() {
+    return part >= 0;
+  }
+
+  /**
+   * Its first part, or null if it can have had none that these books lack. A block has one too,
+   * since a parent must not be able to tell a block by what it seeks.
+   */
+  @Nullable OldRequest firstPart() {
+    return part == WHOLE && lacking.size() == 2 && order.leastPart() != 0
+        ? new OldRequest(client, reference, order, own, null, lacking, null, 0)
+        : null;
   }
 
   /** Whether no other instruction can have had its {@link #hash}. A ticket may change hands. */
@@ -100,11 +134,21 @@ record OldRequest(
 
   boolean lacks(Settlement settled) {
     Leg leg = lacking.get(settled.direction());
+    if (leg != null && isPart()) {
+      return settled.kind() == Kind.TRADE
+          && leg.asset().equals(settled.leg().asset())
+          && (leg.tree() == Tree.CASH || fits(settled.leg().amount().units(), leg.amount().units()));
+    }
     return leg != null
         && settled.kind() == order.kind()
         && (mayPayAnotherAmount(settled.direction())
             ? leg.asset().equals(settled.leg().asset())
             : leg.equals(settled.leg()));
+  }
+
+  /** The first part is less than the whole, and shows how large each later one is. */
+  private boolean fits(long found, long own) {
+    return part == 0 ? found < own : found == own;
   }
 
   boolean books(AccountPath account) {

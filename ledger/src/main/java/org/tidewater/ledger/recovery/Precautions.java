@@ -1,5 +1,6 @@
 package org.tidewater.ledger.recovery;
 
+import org.tidewater.ledger.partial.Partials;
 import org.tidewater.ledger.access.Credentials;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.context.Context;
@@ -17,14 +18,16 @@ public final class Precautions {
   private final Archive archive;
   private final Credentials credentials;
   private final Allocator allocator;
-  private final LostWork lostWork;
+  private final Partials partials;
+ private final LostWork lostWork;
 
   public Precautions(
       Context context,
       Archive archive,
       Credentials credentials,
       Allocator allocator,
-      LostWork lostWork) {
+      Partials partials, LostWork lostWork) {
+ this.partials = partials;
     this.context = context;
     this.archive = archive;
     this.credentials = credentials;
@@ -37,6 +40,7 @@ public final class Precautions {
     context.beginEpoch(loss);
     lostWork.noteLoss();
     allocator.pauses().policies().forgetAll();
+ partials.policies().forgetAll();
     credentials.revokeAllAfterRestore();
     archive.resumeFromBackup();
   }

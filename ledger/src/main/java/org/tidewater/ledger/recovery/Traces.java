@@ -1,5 +1,8 @@
 package org.tidewater.ledger.recovery;
 
+import java.util.stream.IntStream;
+import org.tidewater.ledger.seal.PartKey;
+import org.tidewater.ledger.command.PartRule;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -44,8 +47,9 @@ public record Traces(
    *
    * @param isWhole false if one is missing, which may be in a parent's suspense
    * @param isItsOwn false if another instruction may have had its ticket or its guess
-   */
-  record Legs(HashLock hash, List<Settlement> legs, boolean isWhole, boolean isItsOwn)
+ * @param isPart whether they are those of a part, which was found by its mark
+ */
+ record Legs(HashLock hash, List<Settlement> legs, boolean isWhole, boolean isItsOwn, boolean isPart)
       implements Trace {}
 
   /** Its reference has settled with other terms. */
@@ -90,8 +94,11 @@ public record Traces(
   }
 
   @Nullable Trace findHere(OldRequest old) {
-    if (old.hash() != null) {
+    if (old.isPart()) {
+      return partHere(old);
+    } else if (old.hash() != null) {
       Trace found = under(old.hash(), old, old.ownsItsHash());
+      found = found != null ? found : partHere(old.firstPart());
       return found == null && old.order().holdsSecret() && old.own() == null
           ? otherVersion(old, old.hash())
           : found;
@@ -99,10 +106,23 @@ public record Traces(
     HashLock offer = offerOf(old);
     return Stream.of(
             suspense.marks().withVersionOf(Mark.of(offer, 0)).map(hash -> under(hash, old, true)),
-            Stream.of(otherVersion(old, offer)),
+            Stream.of(partHere(old.firstPart()), otherVersion(old, offer)),
             naming.guessOf(old.order()).map(hash -> under(hash, old, false)),
             suspense.marks().paidBy(old.code()).map(hash -> byCode(hash, old)))
         .<Trace>flatMap(traces -> traces.filter(Objects::nonNull))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** No block goes in parts, so one that has a part had other accounts by then. */
+  private @Nullable Trace partHere(@Nullable OldRequest part) {
+    if (part == null) {
+      return null;
+    }
+    return suspense.marks().withVersionOf(Mark.of(offerOf(part), 0))
+        .map(hash -> under(hash, part, true))
+        .filter(Objects::nonNull)
+        .map(found -> part.isBlock() ? new OtherVersion(found.hash()) : found)
         .findFirst()
         .orElse(null);
   }
@@ -131,7 +151,7 @@ public record Traces(
       return new Taken(hash, false);
     }
     long sides = legs.stream().map(Settlement::direction).distinct().count();
-    return new Legs(hash, legs, sides == old.lacking().size(), isItsOwn);
+    return new Legs(hash, legs, sides == old.lacking().size(), isItsOwn, old.isPart());
   }
 
   /**
@@ -162,10 +182,19 @@ public record Traces(
   /** {@code own} is the hash under which its present terms would have left their mark. */
   private @Nullable Trace otherVersion(OldRequest old, HashLock own) {
     return settledUnder(old.client(), old.reference())
-        .filter(hash -> !hash.equals(own))
+        .filter(hash -> !hash.equals(own) && !isLaterPartOf(old, hash))
         .findFirst()
         .map(OtherVersion::new)
         .orElse(null);
+  }
+
+  /** The first part may be at a parent still. */
+  private boolean isLaterPartOf(OldRequest old, HashLock hash) {
+    return old.firstPart() != null
+        && IntStream.range(1, PartRule.MOST_PARTS)
+            .mapToObj(part -> Mark.of(offerOfPart(old, part), 0))
+            .flatMap(suspense.marks()::withVersionOf)
+            .anyMatch(hash::equals);
   }
 
   Stream<HashLock> settledUnder(ClientId client, Reference reference) {
@@ -188,11 +217,33 @@ public record Traces(
   }
 
   HashLock offerOf(OldRequest old) {
-    return context.hasher().hash(Mark.stem(requireNonNull(old.own())));
+    return old.isPart() ? offerOfPart(old, old.part()) : context.hasher().hash(Mark.stem(requireNonNull(old.own())));
+  }
+
+  private HashLock offerOfPart(OldRequest old, int part) {
+    return PartKey.offerOf(requireNonNull(old.own()), old.order().holdsSecret(), part, context.hasher());
+  }
+
+  /** The offer under which a row seeks a part, or would. Null if it seeks none that way. */
+  @Nullable HashLock offerOfNextPart(InstructionRow row) {
+    boolean seeksOne = row.isByName() && row.kind() == Kind.TRADE && !(row.isInParts() && row.division().isAgreed());
+    return seeksOne
+        ? PartKey.offerOf(row.ownSecret(), row.holdsSecret(), Math.max(0, OldRequest.partOf(row)), context.hasher())
+        : null;
+  }
+
+  /** Rule 5: parts settle in order, so it seeks each only once it has the one before. */
+  private List<Message.Seek> seeksOf(OldRequest old, @Nullable Legs half) {
+    OldRequest part = old.isPart() ? old : old.firstPart();
+    if (part == null || (half != null && !half.isPart())) {
+      return seeksOfWhole(old, half);
+    }
+    Stream<Message.Seek> ofPart = seeks(part, offerOf(part), _ -> Knows.OFFER);
+    return (old.isPart() || half != null ? ofPart : Stream.concat(seeksOfWhole(old, null).stream(), ofPart)).toList();
   }
 
   /** One by name that has no match may have settled by its guess, or through its offer. */
-  private List<Message.Seek> seeksOf(OldRequest old, @Nullable Legs half) {
+ private List<Message.Seek> seeksOfWhole(OldRequest old, @Nullable Legs half) {
     if (old.hash() != null) {
       return seeks(old, old.hash(), _ -> Knows.HASH_AND_AMOUNT).toList();
     }

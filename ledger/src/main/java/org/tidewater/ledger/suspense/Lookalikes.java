@@ -1,5 +1,9 @@
 package org.tidewater.ledger.suspense;
 
+import org.tidewater.protocol.value.Amount;
+import java.util.NavigableMap;
+import org.tidewater.ledger.seal.PartKey;
+import org.tidewater.ledger.command.PartRule;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,22 +17,31 @@ import org.tidewater.protocol.value.Tree;
 final class Lookalikes {
   private record Look(Direction direction, Leg leg) {}
 
-  private final Map<Look, Integer> counts =
-      new TreeMap<>(
-          Comparator.comparing(Look::direction)
-              .thenComparing(look -> look.leg().asset())
-              .thenComparingLong(look -> look.leg().amount().units()));
+  private static final Comparator<Look> ORDER =
+      Comparator.comparing(Look::direction).thenComparing(look -> look.leg().asset()).thenComparingLong(look -> look.leg().amount().units());
+
+  private final Map<Look, Integer> counts = new TreeMap<>(ORDER);
+
+  /** Those among them that may be parts of a larger trade. */
+  private final NavigableMap<Look, Integer> parts = new TreeMap<>(ORDER);
 
   void count(Settlement settled, int change) {
     if (settled.kind() == Kind.TRADE && settled.leg().tree() == Tree.SECURITIES) {
-      counts.merge(
-          new Look(settled.direction(), settled.leg()),
-          change,
-          (count, more) -> count + more == 0 ? null : count + more);
+      Look look = new Look(settled.direction(), settled.leg());
+      count(counts, look, change);
+      if (PartKey.mayBeOfAPart(settled.secret())) {
+        count(parts, look, change);
+      }
     }
   }
 
+  private static void count(Map<Look, Integer> among, Look look, int change) {
+    among.merge(look, change, (count, more) -> count + more == 0 ? null : count + more);
+  }
+
   boolean has(Direction direction, Leg securities) {
-    return counts.containsKey(new Look(direction, securities));
+    Look whole = new Look(direction, securities);
+    Leg least = new Leg(securities.asset(), new Amount(PartRule.leastOf(securities.amount().units())));
+    return counts.containsKey(whole) || !parts.subMap(new Look(direction, least), whole).isEmpty();
   }
 }

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.suspense;
 
+import org.tidewater.ledger.seal.PartKey;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -60,7 +61,14 @@ public final class MarkIndex {
   private List<Key> keysOf(Settlement leg) {
     Mark mark = markIn(leg);
     HashLock hash = leg.attempt().hash();
-    return List.of(new Key(mark.version(), true, hash), new Key(~mark.reference(), true, hash));
+    Key version = new Key(mark.version(), true, hash);
+    Key reference = new Key(~mark.reference(), true, hash);
+    if (!PartKey.mayBeOfAPart(leg.secret())) {
+      return List.of(version, reference);
+    }
+    HashLock veil = PartKey.veilIn(leg.secret());
+    Mark ofPart = context.seals().hide(Mark.in(leg.secret(), veil, !leg.isTakers()), veil);
+    return List.of(version, reference, new Key(~ofPart.reference(), true, hash));
   }
 
   public Stream<HashLock> withVersionOf(Mark mark) {

@@ -271,7 +271,7 @@ public final class Suspense {
     return entry != null ? entry.payer() : said != null ? said.payer() : HolderCode.OWN;
   }
 
-  /** Whether some trade that nobody has claimed or allocated moved just these securities. */
+  /** Whether some trade that nobody has claimed or allocated moved these securities, or a part. */
   public boolean hasUnclaimedTrade(Direction direction, Leg securities) {
     return unclaimed.has(direction, securities);
   }

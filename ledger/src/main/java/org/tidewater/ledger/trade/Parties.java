@@ -1,5 +1,7 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.partial.PartialPolicies;
+import org.tidewater.ledger.partial.Partials;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -105,6 +107,7 @@ public final class Parties {
   private final Guesses guesses;
   private final Revocations revocations;
   private final Naming naming;
+  private final Partials partials;
   private final OpenWorkLister openWork;
   private final Sponsorship sponsorship;
   private final Arrivals arrivals;
@@ -202,13 +205,13 @@ public final class Parties {
             parents,
             new Proofs(counterparties, context.levels()));
     Attempts<InstructionRow> attempts = sponsorship.attempts();
+    partials = new Partials(context, book, table, timers, dues, attempts, allocator, readiness, gate, naming, sweeps.newSweep());
     Traces traces =
         new Traces(context, archive, table, naming, rebuild.suspense(), rebuild.searches());
     lostWork =
         new LostWork(
-            context, book, archive, rebuild, table, timers, attempts, days, naming, oversight,
-            traces, driver);
-    precautions = new Precautions(context, archive, credentials, allocator, lostWork);
+            context, book, archive, rebuild, table, timers, attempts, days, naming, partials, oversight, traces, driver);
+    precautions = new Precautions(context, archive, credentials, allocator, partials, lostWork);
     arrivals =
         new Arrivals(
             context, book, archive, table, timers, sweeps, footprint, dues, allocator, days,
@@ -242,8 +245,7 @@ public final class Parties {
             days,
             rescaling,
             naming,
-            revocations,
-            departures);
+            revocations, partials, departures);
     advance = driver::advance;
     Changes changes =
         new Changes(context, timers, footprint, allocator, readiness, naming, revocations, driver);
@@ -291,7 +293,7 @@ public final class Parties {
         new Dispatch(
             context,
             book,
-            allocator,
+            allocator, partials,
             journal,
             restrictions,
             roster,
@@ -407,7 +409,11 @@ public final class Parties {
     return allocator;
   }
 
-  public OpenWorkLister openWork() {
+  public PartialPolicies partialPolicies() {
+ return partials.policies();
+ }
+
+ public OpenWorkLister openWork() {
     return openWork;
   }
 
@@ -474,6 +480,7 @@ public final class Parties {
     if (sweeps.isAnyUnderWay()) {
       wakeups.runTimers();
       rescaling.runTimers();
+ partials.runTimers();
     }
     revocations.runTimers();
     gate.runCrowds();
@@ -511,6 +518,7 @@ public final class Parties {
     sections.addAll(naming.sections());
     sections.add(guesses.section());
     sections.add(heardDates.section());
+ sections.addAll(partials.sections());
     return sections;
   }
 

@@ -1,5 +1,7 @@
 package org.tidewater.server.translate;
 
+import org.tidewater.api.text.Decimals;
+import static java.util.Objects.requireNonNull;
 import java.time.Instant;
 import java.time.LocalDate;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +29,7 @@ public final class FailViews {
         MatchViews.units(fail.securities()),
         MatchViews.code(fail.cash()),
         MatchViews.units(fail.cash()),
-        fail.counterparty());
+        fail.counterparty(), fail.settledUnits() == 0 ? null : Decimals.format(requireNonNull(fail.securities()).asset(), fail.settledUnits()));
   }
 
   static @Nullable BusinessDay businessDay(@Nullable Schedule schedule) {

@@ -1,5 +1,7 @@
 package org.tidewater.server.translate;
 
+import org.tidewater.ledger.command.PartRule;
+import static java.util.Objects.requireNonNull;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -63,7 +65,7 @@ public final class InstructionViews {
         finished.reference().value(),
         status(finished.status()),
         Instant.ofEpochMilli(finished.finishedMillis()),
-        MatchViews.matching(finished.match(), finished.status()));
+        MatchViews.matching(finished.match(), finished.status()), PartViews.of(finished.divided(), finished.match()));
   }
 
   /** For an instruction that is open, or for a viewer who may read this client's events. */
@@ -115,7 +117,7 @@ public final class InstructionViews {
         order instanceof Order.Settle settle
             ? Description.ofLine(settle.remarks().description())
             : null,
-        order instanceof Order.Settle settle ? pool(reference, settle) : null);
+        order instanceof Order.Settle settle ? pool(reference, settle) : null, PartViews.of(instruction));
   }
 
   private static @Nullable Pool pool(String reference, Order.Settle order) {
@@ -163,6 +165,12 @@ public final class InstructionViews {
     if (order.cash() != null) {
       request.accruedInterest(order.cash().asset(), order.accruedUnits());
     }
+    PartRule rule = order.remarks().partRule();
+    if (rule.least() != null) {
+      Leg least = rule.least().rescaled(requireNonNull(order.securities()).asset());
+      request.leastPart(least.asset(), least.amount().units());
+    }
+    request.whole(rule.isWhole());
     ByName terms = order.byName();
     if (terms != null) {
       request
@@ -215,7 +223,7 @@ public final class InstructionViews {
         : status(instruction.status());
   }
 
-  private static InstructionStatus status(Status status) {
+  static InstructionStatus status(Status status) {
     return switch (status) {
       case HELD -> InstructionStatus.HELD;
       case SCHEDULED -> InstructionStatus.SCHEDULED;
@@ -227,6 +235,7 @@ public final class InstructionViews {
       case CANCELLED -> InstructionStatus.CANCELLED;
       case IRREGULAR -> InstructionStatus.IRREGULAR;
       case LOST -> InstructionStatus.LOST;
+ case PARTLY_SETTLED -> InstructionStatus.PARTLY_SETTLED;
     };
   }
 

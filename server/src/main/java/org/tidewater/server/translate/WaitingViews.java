@@ -35,7 +35,8 @@ final class WaitingViews {
       return null;
     }
     long leftMillis = Math.max(0, timeline.expiryMillis() - nowMillis);
-    Tree toCome = standing.legToCome();
+    // A part that is decided does not decide the trade, unless it is the last.
+ Tree toCome = instruction.hasLaterPart() ? null : standing.legToCome();
     String text =
         toCome != null
             ? decided(instruction, toCome, nowMillis)
@@ -50,7 +51,7 @@ final class WaitingViews {
         cause(standing.cause()),
         toCome != null
             ? text
-            : text + FailViews.remark(standing.schedule()) + MatchViews.remarks(instruction),
+            : text + PartViews.remark(instruction) + FailViews.remark(standing.schedule()) + MatchViews.remarks(instruction),
         Instant.ofEpochMilli(timeline.expiryMillis()),
         leftMillis,
         toCome == null ? null : toCome == Tree.CASH ? Waiting.Leg.CASH : Waiting.Leg.SECURITIES,
@@ -90,14 +91,14 @@ final class WaitingViews {
         instruction.cancelRequested() && !MatchViews.lacksConsent(instruction)
             ? " If it fails, the instruction is cancelled."
             : standing.held() ? " If it fails, the instruction is held." : "";
-    return "Waiting for the network: " + outcome + otherwise;
+    return "Waiting for the network: " + outcome + (instruction.hasLaterPart() ? otherwise.replace("If it fails", "After this part") : otherwise);
   }
 
   private static String need(
       Instruction instruction, Standing standing, Order.Settle order, long nowMillis) {
     return switch (standing.cause()) {
-      case OWN_SECURITIES -> "your own shares: " + needed(order, standing.shortfall());
-      case OWN_CASH -> "your own cash: " + needed(order, standing.shortfall());
+      case OWN_SECURITIES -> "your own shares: " + needed(instruction, standing.shortfall());
+      case OWN_CASH -> "your own cash: " + needed(instruction, standing.shortfall());
       case APPROVAL -> "a second person to approve it";
       case APPROVAL_AND_HOLD -> "a second person to approve it, and then for you to release it";
       case REJECTED -> "the counterparty to cancel it too: it was rejected here, and cannot settle";
@@ -148,8 +149,8 @@ final class WaitingViews {
         && !(binds instanceof SettlementDate.Moment time && time.epochMillis() <= nowMillis);
   }
 
-  private static String needed(Order.Settle order, @Nullable Shortfall found) {
-    Split leg = requireNonNull(order.gives());
+  private static String needed(Instruction instruction, @Nullable Shortfall found) {
+ Split leg = requireNonNull(instruction.owes());
     int accounts = leg.allocations().size();
     if (found == null) {
       return accounts > 1

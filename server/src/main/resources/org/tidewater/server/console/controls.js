@@ -18,7 +18,7 @@ export const CANCEL = {
   name: 'Cancel',
   kind: 'cancel',
   path: 'cancel',
-  done: ({ status }) => status === 'cancelled',
+  done: ({ status, parts }) => (parts?.rest ?? status) === 'cancelled',
   taken: (state) => state.cancel_requested,
 };
 const HOLDING = { kind: 'hold', revision: 'hold_revision', stands: ({ held }) => (held ? 'it is on hold' : 'it is not on hold') };
@@ -146,7 +146,7 @@ function judge({ control, seen, error, inDoubt, wasInDoubt, cameTooLate }, state
     return { ended: true, done: true, text: wasInDoubt || inDoubt ? `${name} has taken effect.` : undefined };
   }
   if (isDecided(state)) {
-    const outcome = state.finished_at ? `the instruction is ${state.status}` : 'the trade is decided, and will settle';
+    const outcome = state.finished_at ? `the instruction is ${state.status.replace('_', ' ')}` : 'the trade is decided, and will settle';
     return { ended: true, text: `${name} ${lateness(control, cameTooLate, state)}: ${outcome}.` };
   }
   if (isAfter && control.taken?.(state)) {
@@ -164,7 +164,7 @@ function remainingRisk(control, { matching, counterparty_cancel_requested: isAgr
 }
 
 function lateness(control, cameTooLate, { status }) {
-  if (control === CANCEL && ['expired', 'lost'].includes(status)) return 'no longer matters';
+  if (control === CANCEL && ['expired', 'lost', 'partly_settled'].includes(status)) return 'no longer matters';
   // A new priority may be the very thing that let it settle, and the answer does not show.
   if (control === CANCEL || (cameTooLate && control.kind === 'hold')) return 'had no effect';
   return control === HOLD && !UNSETTLED.includes(status) ? 'did not stop it' : 'no longer matters';

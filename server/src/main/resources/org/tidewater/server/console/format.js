@@ -6,7 +6,7 @@ import { el } from './dom.js';
 export const grouped = (decimal) => String(decimal).replace(/^\d+/, (whole) => whole.replace(/\B(?=(\d{3})+$)/g, ','));
 
 /** The outcomes other than settling. */
-export const UNSETTLED = ['cancelled', 'expired', 'irregular', 'lost'];
+export const UNSETTLED = ['cancelled', 'expired', 'irregular', 'lost', 'partly_settled'];
 
 export const isZero = (decimal) => !/[1-9]/.test(decimal ?? '');
 
@@ -15,7 +15,7 @@ export const capitalised = (text) => text.charAt(0).toUpperCase() + text.slice(1
 /** A pause is one way of being pending. */
 export const shownStatus = ({ status, waiting }) => (waiting?.paused_until ? 'paused' : status);
 
-export const badge = (status) => el('span', { class: `badge ${status}` }, capitalised(status));
+export const badge = (status) => el('span', { class: `badge ${status}` }, capitalised(status.replace('_', ' ')));
 
 export const day = (millis) => new Date(millis).toISOString().slice(0, 10);
 

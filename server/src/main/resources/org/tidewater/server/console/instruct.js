@@ -124,7 +124,7 @@ const suggestNames = (ledger) => ledger.get('counterparties').then(
   ({ counterparties }) => redraw(byId('known-names'), counterparties.map(({ name }) => el('option', { value: name }))),
   () => redraw(byId('known-names')));
 
-function fillIn(form, { side, hold, by_name: _, securities_allocations: securities, cash_allocations: cash, ...terms }) {
+function fillIn(form, { side, hold, whole, by_name: _, securities_allocations: securities, cash_allocations: cash, ...terms }) {
   const block = (shares) => shares?.map(({ account, amount }) => `${account}=${amount}`).join(' ');
   const values = {
     ...terms,
@@ -137,6 +137,7 @@ function fillIn(form, { side, hold, by_name: _, securities_allocations: securiti
   for (const [name, value] of Object.entries(values)) form.elements[name].value = value ?? '';
   form.elements.reference.readOnly = Boolean(terms.amendment);
   form.elements.hold.checked = Boolean(hold);
+  form.elements.whole.checked = Boolean(whole);
   form.elements.by_name.checked = true;
   fitTo(form);
 }
@@ -160,8 +161,8 @@ function fitTo(form) {
 }
 
 /** They matter only to a quantity with a mark that could part either thousands or decimals. */
-async function listedDecimals(ledger, { isin, quantity, securities_account: block }) {
-  if (!/\d[.,]\d{3}(\s|$)/.test(`${quantity} ${block}`)) return 0;
+async function listedDecimals(ledger, { isin, quantity, least_part: least, securities_account: block }) {
+  if (!/\d[.,]\d{3}(\s|$)/.test(`${quantity} ${least} ${block}`)) return 0;
   const { instruments } = await ledger.get('instruments', { isin: isin.trim().toUpperCase() });
   return instruments[0]?.decimals ?? 0;
 }
@@ -193,6 +194,8 @@ function request(typed, decimals) {
     by_name: typed.by_name ? true : undefined,
     common_id: text('common_id'),
     trade_date: text('trade_date'),
+    least_part: plain('least_part', text('least_part'), isin, decimals),
+    whole: typed.whole ? true : undefined,
     allegement: text('allegement'),
     amendment: number('amendment'),
     ticket: text('ticket')?.replace(/\s/g, ''),

@@ -4,7 +4,7 @@ import { Amendment } from './amendment.js';
 import { instructionPath } from './api.js';
 import { CANCEL, Controls, HOLD, isDecided, priorityOf, RELEASE } from './controls.js';
 import { download, el, link, quoted, redraw, say } from './dom.js';
-import { actionTable, badge, clockTime, day, grouped, leg, shownStatus, summary } from './format.js';
+import { actionTable, badge, capitalised, clockTime, day, grouped, isZero, leg, shownStatus, summary } from './format.js';
 import { doubt, freshIfPossible } from './freshness.js';
 import { timeline } from './timeline.js';
 
@@ -54,7 +54,7 @@ export class InstructionView {
     say(this.#verdict, this.#controls.report(state));
     redraw(this.#ticket, state.ticket && !state.finished_at && this.#ticketToCopy(state.ticket));
     redraw(this.#timeline, timeline(state));
-    redraw(this.#message, state.instruction?.isin && this.#messageLink(state), link('history', () => this.#showHistory(), 'Who did what'));
+    redraw(this.#message, state.instruction?.isin && this.#messageLinks(state), link('history', () => this.#showHistory(), 'Who did what'));
   }
 
   #drawActions() {
@@ -72,8 +72,16 @@ export class InstructionView {
       (error) => say(this.#problem, error.message));
   }
 
-  #messageLink({ status, client, reference }) {
-    const [kind, name] = status === 'settled' ? ['confirmation', 'sese.025'] : ['advice', 'sese.024'];
+  /** One that has settled in part has both. */
+  #messageLinks(state) {
+    const isSettled = state.status === 'settled';
+    return [
+      !isSettled && this.#messageLink(state, 'advice', 'sese.024'),
+      (isSettled || state.parts?.settled.length > 0) && this.#messageLink(state, 'confirmation', 'sese.025'),
+    ];
+  }
+
+  #messageLink({ client, reference }, kind, name) {
     const save = () => this.#session.ledger.file(`${instructionPath(reference)}/${kind}`, { client })
       .then((response) => download(`${name}-${reference}.xml`, response))
       .then(() => say(this.#problem, null), (error) => say(this.#problem, error.message));
@@ -156,6 +164,8 @@ function waiting({ status, waiting: wait }) {
 function terms(state) {
   const { action, securities, cash, account } = summary(state);
   const given = state.instruction ?? {};
+  const { parts } = state;
+  const inParts = (quantity, amount) => [leg({ asset: given.isin, amount: quantity }), ' for ', leg({ asset: given.currency, amount })];
   const paysApart = given.isin && (given.cash_allocations || (given.cash_account && given.cash_account !== given.securities_account));
   const rows = [
     [action, [leg(securities), securities && cash && ' for ', leg(cash)]],
@@ -166,6 +176,10 @@ function terms(state) {
     ['Common id', given.common_id && quoted(given.common_id)],
     ['Settles for', state.matched_amount && state.matched_amount !== given.amount && leg({ asset: given.currency, amount: state.matched_amount })],
     ['Accrued interest', given.accrued_interest && leg({ asset: given.currency, amount: given.accrued_interest })],
+    ['Least part', given.least_part && grouped(given.least_part)],
+    ['Parts', given.whole ? 'Never' : parts && `Of ${grouped(parts.part_quantity)} each, with ${parts.settled.length} settled`],
+    ['Has settled', parts && inParts(parts.settled_quantity, parts.settled_amount)],
+    [capitalised(parts?.rest ?? 'remains'), parts && !isZero(parts.remaining_quantity) && inParts(parts.remaining_quantity, parts.remaining_amount)],
     ['Settles from', state.settles_from],
     ['Business day', state.business_day && `${state.business_day.date}, until ${clockTime(state.business_day.cut_off_at)} UTC`],
     ['Sent by', state.client],

@@ -32,6 +32,8 @@ function awaited({ cause, leg_to_come: legToCome, paused_until: pausedUntil, sho
 
 const fail = (day) => day?.failed_on && el('div', { class: 'hint' }, `Failed on ${day.failed_on}${day.own_fail ? ', by us' : ''}`);
 
+const inParts = (parts) => parts && el('div', { class: 'hint' }, `${grouped(parts.settled_quantity)} settled, ${grouped(parts.remaining_quantity)} remaining`);
+
 const disputed = ({ differences }) => `Agreement on ${differences.map(({ field }) => field.replace('_', ' ')).join(', ')}`;
 
 export class Instructions {
@@ -101,7 +103,7 @@ export class Instructions {
   #row(state) {
     const { action, securities, cash, account } = summary(state);
     return el('tr', {},
-      el('td', {}, badge(shownStatus(state)), state.matching && [' ', badge(state.matching)], request(state), fail(state.business_day)),
+      el('td', {}, badge(shownStatus(state)), state.matching && [' ', badge(state.matching)], request(state), fail(state.business_day), inParts(state.parts)),
       el('td', { class: 'clipped' }, instructionLink(this.#session, state)),
       el('td', {}, action),
       el('td', { class: 'number' }, leg(securities)),

@@ -55,6 +55,7 @@ import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.NearMiss;
 import org.tidewater.api.json.OpenAccount;
 import org.tidewater.api.json.Outcome;
+import org.tidewater.api.json.Parts;
 import org.tidewater.api.json.PauseSettings;
 import org.tidewater.api.json.PriorityChange;
 import org.tidewater.api.json.Procedure;
@@ -173,7 +174,7 @@ class OpenApiTest {
             Condition.class,
             Condition.LinkCondition.class,
             Condition.Gap.class,
-            PauseSettings.class,
+            PauseSettings.class, Parts.class,
             LedgerStatus.class,
             LedgerStatus.Work.class)
         .forEach(type -> types.put(type.getSimpleName(), type));

@@ -15,7 +15,7 @@ class MatchViewsTest {
   @CsvSource({"true, UNCONFIRMED", "false, UNMATCHED"})
   void onlyAnOutcomeSaysUnconfirmed(boolean lacksLastAnswer, Matching told) {
     Match match = new Match(null, lacksLastAnswer, false, 0, 0, null);
-    Notice expiry = new Notice(1, new Reference("sale"), Status.EXPIRED, 1, match);
+    Notice expiry = new Notice(1, new Reference("sale"), Status.EXPIRED, 1, match, null);
 
     assertThat(InstructionViews.outcome(expiry).matching()).isEqualTo(told);
     assertThat(MatchViews.matching(match, Status.PENDING)).isEqualTo(Matching.UNMATCHED);

@@ -1,5 +1,6 @@
 package org.tidewater.server.http.control;
 
+import org.tidewater.ledger.liquidity.SubtreeSettings;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.PauseSettings;
@@ -45,7 +46,7 @@ public final class PauseEndpoints {
         policies.revision().number());
   }
 
-  private static PauseSettings.Setting view(PausePolicies.Setting setting) {
+  private static PauseSettings.Setting view(SubtreeSettings.Setting<PausePolicy> setting) {
     AccountPath top = setting.subtree().top();
     return new PauseSettings.Setting(top == null ? null : top.value(), view(setting.policy()));
   }

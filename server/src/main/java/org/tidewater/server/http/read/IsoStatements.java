@@ -1,5 +1,7 @@
 package org.tidewater.server.http.read;
 
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.ledger.command.Match;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -93,7 +95,7 @@ public final class IsoStatements {
         Key key = keys.get(done++);
         // A reference may have been used again since.
         found
-            .filter(one -> key.hash().equals(String.valueOf(one.hash())))
+            .filter(one -> hashesOf(one).map(String::valueOf).anyMatch(key.hash()::equals))
             .map(one -> InstructionViews.state(new ClientId(key.client()), one, 0))
             .ifPresent(state -> causes.put(key, state));
       }
@@ -101,6 +103,11 @@ public final class IsoStatements {
     return movements.stream()
         .map(one -> new StatementPage.Booking(one, causes.get(Key.of(one))))
         .toList();
+  }
+
+  private static Stream<HashLock> hashesOf(Instruction one) {
+    Match.Parts parts = one.parts();
+    return parts == null ? Stream.ofNullable(one.hash()) : parts.settled().stream().map(Match.Part::hash);
   }
 
   private static List<Optional<Instruction>> lookUpSome(List<Key> keys, LedgerReader books) {

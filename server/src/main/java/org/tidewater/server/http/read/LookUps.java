@@ -158,7 +158,14 @@ public final class LookUps {
         whole -> whole.map(this::state).ifPresentOrElse(next, () -> reply.fail(UNKNOWN)));
   }
 
+  /** Its counterparty may have been told of a part that this ledger has only half of. */
   private InstructionState state(Instruction instruction) {
+    if (consistency == Consistency.FRESH
+        && instruction.parts() != null
+        && instruction.isDecided()
+        && instruction.isOverdue(caller.replica().agreedMillis())) {
+      throw new ApiException(ErrorCode.NOT_FRESH, null, "one leg of a part is booked, and its other is still to come" + AS_IT_STANDS);
+    }
     return caller.view(client, instruction, consistency);
   }
 }

@@ -1,0 +1,68 @@
+package org.tidewater.ledger.command;
+
+import java.math.BigInteger;
+import org.tidewater.protocol.value.CurrencyScales;
+import org.tidewater.protocol.value.Leg;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a trade by name says about settling in parts.
+ *
+ * @param least the smallest part that its client will take, or null to leave that to the rule
+ * @param isWhole whether it refuses parts. No copy need repeat that, since 0.5.0 took NPAR and kept
+ *     nothing of it
+ */
+public record PartRule(@Nullable Leg least, boolean isWhole) {
+  public static final PartRule USUAL = new PartRule(null, false);
+  public static final int MOST_PARTS = 16;
+
+  /** In units of its currency. A smaller part would free less than it costs. */
+  private static final long LEAST_VALUE = 100_000;
+
+  public PartRule {
+    least = least == null ? null : least.simplified();
+  }
+
+  /** The smallest that may be stated for so many units. */
+  public static long leastOf(long quantity) {
+    return Math.ceilDiv(quantity, MOST_PARTS);
+  }
+
+  /**
+   * In the units of a trade's securities. If it is less than the quantity, then it is so under any
+   * decimals.
+   */
+  public long leastPart(Leg securities, Leg cash) {
+    long quantity = securities.amount().units();
+    if (least != null) {
+      Leg stated = least.rescaled(securities.asset());
+      return stated.asset().equals(securities.asset())
+          ? Math.clamp(stated.amount().units(), leastOf(quantity), quantity)
+          : quantity;
+    }
+    BigInteger worth =
+        ceilDiv(
+            BigInteger.TEN
+                .pow(CurrencyScales.ALL.getOrDefault(cash.asset(), 0))
+                .multiply(BigInteger.valueOf(LEAST_VALUE))
+                .multiply(BigInteger.valueOf(quantity)),
+            BigInteger.valueOf(cash.amount().units()));
+    BigInteger lot = BigInteger.TEN.pow(securities.asset().decimals());
+    return ceilDiv(worth.max(BigInteger.valueOf(leastOf(quantity))), lot)
+        .multiply(lot)
+        .min(BigInteger.valueOf(quantity))
+        .longValueExact();
+  }
+
+  private static BigInteger ceilDiv(BigInteger dividend, BigInteger divisor) {
+    return dividend.add(divisor).subtract(BigInteger.ONE).divide(divisor);
+  }
+
+  /** The share of an amount that goes with the first so many units of a quantity, rounded down. */
+  public static long shareOf(long amount, long units, long quantity) {
+    return BigInteger.valueOf(amount)
+        .multiply(BigInteger.valueOf(units))
+        .divide(BigInteger.valueOf(quantity))
+        .longValueExact();
+  }
+}

@@ -1,0 +1,34 @@
+package org.tidewater.ledger.partial;
+
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
+import java.util.Map;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.liquidity.SubtreeSettings;
+
+/**
+ * The sub-trees whose trades may settle in parts. With thin cash that settles far more value. It is
+ * off because a part shows others that an account was short, and roughly by how much. Turn it on
+ * where liquidity matters more than that, as for a firm's own accounts. See journal/parts.md.
+ */
+public final class PartialPolicies extends SubtreeSettings<Boolean> {
+  private record Stored(long revision, Map<String, Boolean> policies) {}
+
+  PartialPolicies() {
+    super(false, Field.PARTIALS_REVISION);
+  }
+
+  Result change(Command.SetPartials change, Book book) {
+    return change(change.subtree(), change.isOn(), change.revision(), book);
+  }
+
+  Section section() {
+    return Section.ofRecord(
+        "partial-policies",
+        Stored.class,
+        () -> new Stored(revision().number(), copy()),
+        stored -> restore(stored.revision(), stored.policies()));
+  }
+}

@@ -1,0 +1,323 @@
+package org.tidewater.ledger;
+
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.protocol.value.Amount;
+import java.util.ArrayList;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.ledger.command.Command;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tidewater.protocol.value.Dialect;
+import org.tidewater.protocol.value.Leg;
+import java.util.List;
+import org.tidewater.ledger.command.Match;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.ledger.command.Order;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.tidewater.ledger.command.PartRule;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.ledger.command.Status;
+import java.util.stream.Stream;
+import org.tidewater.ledger.command.Subtree;
+import org.junit.jupiter.api.Test;
+import org.tidewater.protocol.value.Tree;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.CLIENT;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.MAIN;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.TestNetwork.Hop;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.fail.Fail;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.config.Rules;
+import org.tidewater.ledger.view.Balances;
+
+
+/** Alpha has 1,000 shares, and beta 1,000,000 cents. */
+class PartialSettlementTest extends NamedDesks {
+  private static final AccountPath OTHER = new AccountPath("other");
+
+  private void allow(String... ledgers) {
+    Stream.of(ledgers).forEach(ledger -> set(ledger, Subtree.WHOLE, true));
+  }
+
+  private void set(String ledger, Subtree subtree, boolean isOn) {
+    assertThat(net.apply(ledger, new Command.SetPartials(subtree, isOn, Revision.ANY))).isEqualTo(Result.DONE);
+  }
+
+  /** 1,600 shares for 70,001 cents, in parts of 150. */
+  private Draft shortSale() {
+    return sale().shares(1_600).cents(70_001).leastPart(100);
+  }
+
+  private Draft itsPurchase() {
+    return purchase().shares(1_600).cents(70_001).leastPart(150);
+  }
+
+  private void pass(int seconds) {
+    for (int left = seconds; left > 0; left--) {
+      List.of("alpha", "beta").forEach(net::restoreTwin);
+      net.pass(1_000);
+    }
+  }
+
+  private static void assertParts(long step, int settled, long shares, long cents, Handle... sides) {
+    assertThat(sides).extracting(side -> figuresOf(side.now())).containsOnly(List.of(step, (long) settled, shares, cents));
+  }
+
+  /** Its step, and how many parts have settled, with how many shares and cents. */
+  static List<Long> figuresOf(Instruction side) {
+    Match.Parts parts = side.parts();
+    return parts == null ? List.of() : List.of(parts.step(), (long) parts.settled().size(), parts.quantity(), parts.cashUnits());
+  }
+
+  @Test
+  void aShortSellerDeliversWholeStepsAndTheRestExpires() {
+    allow("alpha", "beta");
+    Handle sale = shortSale().send();
+    Handle purchase = itsPurchase().send();
+    pass(5);
+
+    assertParts(150, 6, 900, 39_375, sale, purchase);
+    assertThat(sale.status()).isEqualTo(Status.SHORT);
+    assertThat(purchase.status()).isEqualTo(Status.PENDING);
+    assertThat(net.balance("beta", SHARE)).isEqualTo(900);
+    assertThat(net.balance("alpha", EURO)).isEqualTo(39_375);
+    assertThat(net.holding("alpha", MAIN, SHARE).promised()).isEqualTo(700);
+    assertThat(net.holding("alpha", MAIN, EURO).expected()).isEqualTo(70_001 - 39_375);
+    assertThat(sale.now().owes().units()).isEqualTo(700);
+    assertNothingIsLeft();
+    assertAll(Status.PARTLY_SETTLED, sale, purchase);
+    assertParts(150, 6, 900, 39_375, sale, purchase);
+    assertThat(purchase.now().match().agreed().cashUnits()).isEqualTo(70_001);
+    assertThat(net.holding("alpha", MAIN, SHARE).promised()).isZero();
+    assertThat(net.holding("beta", MAIN, SHARE).expected()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"70001,", "69900,", "70001, exec-1"})
+  void theRestSettlesOnceItIsFundedAndTheCashAddsUpToTheSellersAmount(long buyersCents, String id) {
+    allow("alpha", "beta");
+    Handle sale = shortSale().id(id).send();
+    Handle purchase = itsPurchase().cents(buyersCents).id(id).send();
+    pass(12);
+    assertParts(150, 6, 900, 39_375, sale, purchase);
+
+    net.fund("alpha", SHARE, 600);
+    pass(15);
+
+    assertAll(Status.SETTLED, sale, purchase);
+    assertParts(150, 11, 1_600, 70_001, sale, purchase);
+    assertThat(net.balance("alpha", EURO)).isEqualTo(70_001);
+    assertThat(net.balance("beta", SHARE)).isEqualTo(1_600);
+    assertNothingIsLeft();
+  }
+
+  @Test
+  void aFundedTradeSettlesWhole() {
+    allow("alpha", "beta");
+    Handle sale = shortSale().shares(1_000).send();
+    Handle purchase = itsPurchase().shares(1_000).send();
+    pass(5);
+
+    assertAll(Status.SETTLED, sale, purchase);
+    assertThat(sale.now().parts()).isNull();
+  }
+
+  @Test
+  void aBuyerSplitsOnlyOnceItCouldFinishPaying() {
+    allow("alpha", "beta");
+    Handle sale = sale().shares(1_000).cents(1_600_000).leastPart(100).send();
+    Handle purchase = purchase().shares(1_000).cents(1_600_000).leastPart(100).send();
+    pass(6);
+    net.expect("beta", EURO, 599_999);
+    pass(6);
+    assertThat(purchase.now().parts()).isNull();
+
+    net.expect("beta", EURO, 1);
+    pass(4);
+
+    assertParts(100, 6, 600, 960_000, sale, purchase);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alpha is off", "beta is off", "sub-tree is off", "sale is whole", "purchase is whole", "block", "small", "old release"})
+  void itStaysWholeIf(String reason) {
+    allow("alpha", "beta");
+    net.apply("beta", new Command.Open(OTHER));
+    Draft sale = shortSale();
+    Draft purchase = itsPurchase();
+    switch (reason) {
+      case "alpha is off" -> set("alpha", Subtree.WHOLE, false);
+      case "beta is off" -> set("beta", Subtree.WHOLE, false);
+      case "sub-tree is off" -> set("alpha", new Subtree(new AccountPath("fund")), false);
+      case "sale is whole" -> sale.partRule = new PartRule(sale.partRule.least(), true);
+      case "purchase is whole" -> purchase.partRule = new PartRule(purchase.partRule.least(), true);
+      case "block" -> purchase.shares = Orders.spread(SHARE, List.of(MAIN, OTHER), 800);
+      case "small" -> purchase.partRule = PartRule.USUAL;
+      default -> net.upgrade(new Rules(1, new Dialect(1, 2, 1, 1)), "beta");
+    }
+    Handle sold = sale.send();
+    Handle bought = purchase.send();
+    pass(8);
+    assertThat(isMatched(sold)).isTrue();
+
+    assertNothingIsLeft();
+    assertAll(Status.EXPIRED, sold, bought);
+    assertThat(net.balance("beta", SHARE)).isZero();
+  }
+
+  @Test
+  void turningItOnReachesTradesThatAreShortAlreadyAndTurningItOffSparesThem() {
+    allow("alpha");
+    Handle sale = shortSale().send();
+    Handle purchase = itsPurchase().send();
+    pass(5);
+    assertThat(sale.now().parts()).isNull();
+
+    allow("beta");
+    pass(2);
+    assertParts(150, 6, 900, 39_375, sale, purchase);
+
+    List.of("alpha", "beta").forEach(ledger -> set(ledger, Subtree.WHOLE, false));
+    net.fund("alpha", SHARE, 5_000);
+    pass(15);
+    assertParts(150, 11, 1_600, 70_001, sale, purchase);
+  }
+
+  @Test
+  void aHoldStopsTheNextPartAndACancelByBothEndsTheRest() {
+    allow("alpha", "beta");
+    Handle sale = shortSale().send();
+    Handle purchase = itsPurchase().send();
+    pass(5);
+    hold(purchase, true);
+    net.fund("alpha", SHARE, 600);
+    pass(15);
+    sale.cancel();
+    pass(2);
+    assertThat(sale.status().isFinal()).isFalse();
+
+    purchase.cancel();
+    pass(2);
+
+    assertAll(Status.PARTLY_SETTLED, sale, purchase);
+    assertParts(150, 6, 900, 39_375, sale, purchase);
+    assertThat(sale.now().cancelRequested()).isTrue();
+    assertNothingIsLeft();
+  }
+
+  @Test
+  void aCancelWaitsForTheLivePart() {
+    allow("alpha", "beta");
+    net.hold(hop -> hop.to().equals("beta") && hop.message() instanceof Message.Settled settled && settled.tree() == Tree.CASH);
+    Handle sale = shortSale().send();
+    Handle purchase = itsPurchase().send();
+    pass(5);
+    sale.cancel();
+    purchase.cancel();
+    pass(2);
+    assertThat(sale.status()).isEqualTo(Status.PARTLY_SETTLED);
+    assertThat(purchase.status()).isEqualTo(Status.LOCKED);
+
+    net.release();
+
+    assertAll(Status.PARTLY_SETTLED, sale, purchase);
+    assertParts(150, 1, 150, 6_562, sale, purchase);
+    assertNothingIsLeft();
+  }
+
+  @Test
+  void aSplitThatIsLostIsSentAgain() {
+    allow("alpha", "beta");
+    Handle sale = shortSale().send();
+    Handle purchase = itsPurchase().send();
+    net.pass(1_500);
+    assertThat(isMatched(sale)).isTrue();
+    net.hold(hop -> hop.to().equals("beta") && hop.message() instanceof Message.Note);
+    pass(3);
+    for (Ledger copy : net.withTwin("beta")) {
+      copy.counterparties().rebuilt();
+    }
+    net.apply("beta", new Command.Tick());
+    net.release();
+    pass(15);
+
+    assertParts(150, 6, 900, 39_375, sale, purchase);
+  }
+
+  @Test
+  void noPartRoundsToNoCash() {
+    allow("alpha", "beta");
+    Handle sale = shortSale().cents(5).send();
+    Handle purchase = itsPurchase().cents(5).send();
+    pass(5);
+
+    assertParts(320, 3, 960, 3, sale, purchase);
+  }
+
+  @Test
+  void noHopCanForeseeAPartsSecret() {
+    allow("alpha", "beta");
+    shortSale().send();
+    itsPurchase().send();
+    pass(5);
+
+    List<Secret> secrets =
+        net.hops.stream().map(Hop::message).filter(Message.Decided.class::isInstance).map(one -> ((Message.Decided) one).secret()).toList();
+    assertThat(secrets).hasSize(6);
+    assertThat(secrets.stream().map(Secret::word0)).doesNotHaveDuplicates();
+    assertThat(secrets.stream().map(Secret::word2)).doesNotHaveDuplicates();
+  }
+
+  /** The account holds 900 or 1,000 of the same omnibus, and each funds six parts. */
+  @Test
+  void twoSplitsThatFundTheSamePartsSendTheSameBytes() {
+    assertThat(hopsWith(100, true)).isEqualTo(hopsWith(0, true)).isNotEqualTo(hopsWith(101, true));
+  }
+
+  /** Nor does the counterparty's being on change a byte. */
+  @Test
+  void aLedgerThatIsOffSendsNothingMoreForBeingShort() {
+    assertThat(hopsWith(0, false)).isEqualTo(hopsWith(900, false));
+  }
+
+  private static List<List<Object>> hopsWith(long movedAside, boolean isOn) {
+    PartialSettlementTest run = new PartialSettlementTest();
+    run.allow("beta");
+    run.set("alpha", Subtree.WHOLE, isOn);
+    run.net.apply("alpha", new Command.Open(OTHER));
+    run.net.submit("alpha", new Order.Move(MAIN, OTHER, new Leg(SHARE, new Amount(Math.max(1, movedAside)))));
+    List<List<Object>> hops = new ArrayList<>();
+    run.net.tamper =
+        hop -> {
+          hops.add(List.of(run.net.nowMillis, hop.from(), hop.to(), hop.message()));
+          return hop.message();
+        };
+    run.shortSale().send();
+    run.itsPurchase().send();
+    run.net.assertEverythingEnds();
+    return hops;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10000, 0, 100000000, 1000",
+    "10000, 0, 1000000000, 625",
+    "10001, 0, 1000000000, 626",
+    "10000, 0, 10000000, 10000",
+    "10000, 0, 1, 10000",
+    "10000500, 3, 1000000000, 626000",
+    "9223372036854775807, 0, 9223372036854775807, 576460752303423488"
+  })
+  void theUsualLeastPartIsASixteenthOrAHundredThousandInWholeUnits(long units, int decimals, long cents, long least) {
+    Asset asset = decimals == 0 ? SHARE : SHARE.withDecimals(decimals);
+
+    assertThat(PartRule.USUAL.leastPart(new Leg(asset, new Amount(units)), new Leg(EURO, new Amount(cents)))).isEqualTo(least);
+  }
+}

@@ -1,0 +1,193 @@
+package org.tidewater.ledger;
+
+import org.tidewater.protocol.value.Amount;
+import org.junit.jupiter.api.BeforeEach;
+import org.tidewater.ledger.command.ByName;
+import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.Command;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.stream.IntStream;
+import org.tidewater.protocol.value.Leg;
+import java.util.List;
+import org.tidewater.ledger.command.Match;
+import org.tidewater.ledger.command.Order;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.tidewater.ledger.command.PartRule;
+import org.tidewater.protocol.value.PartyName;
+import org.tidewater.ledger.command.PartyNames;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Remarks;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.ledger.command.Status;
+import java.util.stream.Stream;
+import org.tidewater.ledger.command.Subtree;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.CLIENT;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.MAIN;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.TestNetwork.Hop;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.fail.Fail;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.config.Rules;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+
+/** Alpha has 100 shares and sells 160 for 801 cents, in parts of 15. Six settle. */
+class PartsAfterLossTest extends LostSpanFixture {
+  private static final List<Long> SIX = List.of(15L, 6L, 90L, 450L);
+
+  private Command.Instruct sale;
+  private Command.Instruct purchase;
+
+  @BeforeEach
+  void allowParts() {
+    for (String ledger : List.of("alpha", "beta")) {
+      net.apply(ledger, new Command.SetPartials(Subtree.WHOLE, true, Revision.ANY));
+    }
+    sale = side("sale", Side.DELIVER, 160, 801, 0);
+    purchase = side("purchase", Side.RECEIVE, 160, 790, 0);
+  }
+
+  private Command.Instruct side(String reference, Side side, long shares, long cents, int amendment) {
+    Order.Settle order =
+        new Order.Settle(side, TestNetwork.split(SHARE, shares), TestNetwork.split(EURO, cents), deadline, Scope.NETWORK, 0, null)
+            .remarked(Remarks.NONE.splitting(new PartRule(new Leg(SHARE, new Amount(15)), false)))
+            .named(new PartyNames(null, new PartyName(side == Side.RECEIVE ? "alpha" : "beta"), new ByName(null, 0, amendment, 0)));
+    return request(reference, order);
+  }
+
+  private Command.Instruct sideAt(String ledger) {
+    return ledger.equals("alpha") ? sale : purchase;
+  }
+
+  private Instruction stateAt(String ledger) {
+    return net.ledgers.get(ledger).lookUp(CLIENT, sideAt(ledger).reference());
+  }
+
+  /** The backups are taken at that stage. */
+  private void trade(String stage) {
+    if (stage.equals("before")) {
+      backUp();
+    }
+    net.apply("alpha", sale);
+    net.pass(100);
+    net.apply("beta", purchase);
+    if (stage.equals("unmatched")) {
+      backUpAtOnce();
+    }
+    net.pass(1_500);
+    if (stage.equals("matched")) {
+      backUp();
+    } else if (stage.startsWith("message ")) {
+      int[] left = {Integer.parseInt(stage.substring("message ".length()))};
+      net.afterEach =
+          ledger -> {
+            if ((ledger.equals("alpha") || ledger.equals("beta")) && --left[0] == 0) {
+              backUpAtOnce();
+            }
+          };
+    }
+    net.pass(4_000);
+    net.afterEach = _ -> {};
+  }
+
+  private void backUpAtOnce() {
+    net.ledgers.forEach((name, ledger) -> backups.put(name, ledger.snapshot()));
+  }
+
+  private void loseAndClaim(String ledgers) {
+    List.of("M", "C").forEach(root -> lies.put(root, RebuildFixture::withoutMarks));
+    List<String> lost = List.of(ledgers.split(" ", -1));
+    rebuildTogether(lost);
+    for (String ledger : List.of("alpha", "beta")) {
+      net.restoreTwin(ledger);
+      if (lost.contains(ledger) && stateAt(ledger) == null) {
+        assertThat(claim(ledger, sideAt(ledger))).isInstanceOf(Result.Accepted.class);
+      }
+      net.restoreTwin(ledger);
+    }
+    net.pass(20_000);
+  }
+
+  private void assertBothHave(Status status, List<Long> parts) {
+    for (String ledger : List.of("alpha", "beta")) {
+      net.restoreTwin(ledger);
+      assertThat(stateAt(ledger).status()).as(ledger).isEqualTo(status);
+      assertThat(PartialSettlementTest.figuresOf(stateAt(ledger))).as(ledger).isEqualTo(parts);
+    }
+    assertThat(net.ledgers.values()).allMatch(one -> one.rebuild().suspense().size() == 0);
+    assertThat(net.balance("beta", SHARE)).isEqualTo(parts.get(2));
+    assertThat(net.balance("alpha", EURO)).isEqualTo(parts.get(3));
+    assertThat(net.holding("beta", MAIN, SHARE).expected()).isZero();
+  }
+
+  static Stream<Arguments> losses() {
+    return Stream.of("alpha", "beta", "alpha beta", "beta cust2 bank2", "alpha cust1", "alpha beta cust1 cust2 bank1 bank2")
+        .flatMap(lost ->
+            Stream.concat(Stream.of("before", "unmatched", "matched"), IntStream.of(2, 5, 9, 12, 13, 14, 15, 16, 17, 30).mapToObj(count -> "message " + count))
+                .map(stage -> Arguments.of(lost, stage)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("losses")
+  void everyPartIsFoundFromAnyBackup(String lost, String stage) {
+    trade(stage);
+
+    loseAndClaim(lost);
+
+    assertBothHave(Status.PARTLY_SETTLED, SIX);
+    assertThat(stateAt(lost.split(" ", -1)[0]).asLost()).isNotNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"alpha, before", "beta, before", "beta cust2 bank2, matched", "beta, message 30"})
+  void oneWhosePartsHadAllSettledEndsAsSettled(String lost, String stage) {
+    net.fund("alpha", SHARE, 55);
+    backUp();
+    trade(stage);
+    Handle receipt = net.expect("alpha", SHARE, 5);
+    net.instruct("M", new Order.Issue(MAIN, new Leg(SHARE, new Amount(5))));
+    net.run();
+    net.buy("M", receipt);
+    net.pass(40_000);
+    assertThat(stateAt("beta").status()).isEqualTo(Status.SETTLED);
+
+    loseAndClaim(lost);
+    net.ledgers.get("alpha").rebuild().suspense().after(null).filter(one -> one.owner() == null).findAny()
+        .ifPresent(credit -> net.apply("alpha", new Clearing.Allocate(credit.settlement().attempt().hash(), null, MAIN)));
+
+    assertBothHave(Status.SETTLED, List.of(15L, 11L, 160L, 801L));
+    assertThat(stateAt("beta").match().agreed().cashUnits()).isEqualTo(801);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alpha", "beta"})
+  void untilItsPartsAreClaimedItIsNotTakenAnewUnderAnyReference(String lost) {
+    trade("before");
+    rebuildTogether(List.of(lost));
+    goOn(lost);
+    Command.Instruct old = sideAt(lost);
+
+    assertThat(net.apply(lost, request("anew", old.order()))).isEqualTo(refused(Refusal.UNCLAIMED_SETTLEMENT));
+    Side side = ((Order.Settle) old.order()).side();
+    assertThat(claim(lost, side(old.reference().value(), side, 100, 500, 1))).isEqualTo(refused(Refusal.SETTLED_OTHERWISE));
+    assertThat(claim(lost, side("twin", side, 160, 801, 0))).isEqualTo(refused(Refusal.NOTHING_TO_CLAIM));
+  }
+
+  @Test
+  void aLossTurnsPartsOff() {
+    backUp();
+    rebuildTogether(List.of("beta"));
+
+    assertThat(beta().partialPolicies().of(MAIN)).isFalse();
+  }
+}
