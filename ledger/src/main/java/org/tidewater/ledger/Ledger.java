@@ -1,6 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.partial.PartialPolicies;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,6 +41,7 @@ import org.tidewater.ledger.listing.LockLister;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.oversight.Proposals;
 import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.partial.PartialPolicies;
 import org.tidewater.ledger.posting.AccountHistory;
 import org.tidewater.ledger.posting.LostSpans;
 import org.tidewater.ledger.posting.Postings;
@@ -374,10 +374,10 @@ public final class Ledger implements StateMachine {
     return parts.parties.allocator().pauses().policies();
   }
 
- @Override
- public PartialPolicies partialPolicies() {
- return parts.parties.partialPolicies();
- }
+  @Override
+  public PartialPolicies partialPolicies() {
+    return parts.parties.partialPolicies();
+  }
 
   @Override
   public Directory directory() {

@@ -1,8 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.protocol.value.Amount;
-import org.tidewater.protocol.value.Leg;
-import org.tidewater.ledger.command.PartRule;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -19,6 +16,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartRule;
 import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Remarks;
 import org.tidewater.ledger.command.Result;
@@ -27,7 +25,9 @@ import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Until;
+import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.SettlementDate;

@@ -1,42 +1,37 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.protocol.value.Amount;
-import java.util.ArrayList;
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.ledger.command.Command;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.tidewater.protocol.value.Dialect;
-import org.tidewater.protocol.value.Leg;
-import java.util.List;
-import org.tidewater.ledger.command.Match;
-import org.tidewater.protocol.message.Message;
-import org.tidewater.ledger.command.Order;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.tidewater.ledger.command.PartRule;
-import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.command.Revision;
-import org.tidewater.protocol.value.Secret;
-import org.tidewater.ledger.command.Status;
-import java.util.stream.Stream;
-import org.tidewater.ledger.command.Subtree;
-import org.junit.jupiter.api.Test;
-import org.tidewater.protocol.value.Tree;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.TestNetwork.Hop;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Instruction;
-import org.tidewater.ledger.fail.Fail;
-import org.tidewater.ledger.command.Split;
-import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Match;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartRule;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.config.Rules;
-import org.tidewater.ledger.view.Balances;
-
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Dialect;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tree;
 
 /** Alpha has 1,000 shares, and beta 1,000,000 cents. */
 class PartialSettlementTest extends NamedDesks {
@@ -47,7 +42,8 @@ class PartialSettlementTest extends NamedDesks {
   }
 
   private void set(String ledger, Subtree subtree, boolean isOn) {
-    assertThat(net.apply(ledger, new Command.SetPartials(subtree, isOn, Revision.ANY))).isEqualTo(Result.DONE);
+    assertThat(net.apply(ledger, new Command.SetPartials(subtree, isOn, Revision.ANY)))
+        .isEqualTo(Result.DONE);
   }
 
   /** 1,600 shares for 70,001 cents, in parts of 150. */
@@ -66,14 +62,19 @@ class PartialSettlementTest extends NamedDesks {
     }
   }
 
-  private static void assertParts(long step, int settled, long shares, long cents, Handle... sides) {
-    assertThat(sides).extracting(side -> figuresOf(side.now())).containsOnly(List.of(step, (long) settled, shares, cents));
+  private static void assertParts(
+      long step, int settled, long shares, long cents, Handle... sides) {
+    assertThat(sides)
+        .extracting(side -> figuresOf(side.now()))
+        .containsOnly(List.of(step, (long) settled, shares, cents));
   }
 
   /** Its step, and how many parts have settled, with how many shares and cents. */
   static List<Long> figuresOf(Instruction side) {
     Match.Parts parts = side.parts();
-    return parts == null ? List.of() : List.of(parts.step(), (long) parts.settled().size(), parts.quantity(), parts.cashUnits());
+    return parts == null
+        ? List.of()
+        : List.of(parts.step(), (long) parts.settled().size(), parts.quantity(), parts.cashUnits());
   }
 
   @Test
@@ -146,7 +147,17 @@ class PartialSettlementTest extends NamedDesks {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"alpha is off", "beta is off", "sub-tree is off", "sale is whole", "purchase is whole", "block", "small", "old release"})
+  @ValueSource(
+      strings = {
+        "alpha is off",
+        "beta is off",
+        "sub-tree is off",
+        "sale is whole",
+        "purchase is whole",
+        "block",
+        "small",
+        "old release"
+      })
   void itStaysWholeIf(String reason) {
     allow("alpha", "beta");
     net.apply("beta", new Command.Open(OTHER));
@@ -215,7 +226,10 @@ class PartialSettlementTest extends NamedDesks {
   @Test
   void aCancelWaitsForTheLivePart() {
     allow("alpha", "beta");
-    net.hold(hop -> hop.to().equals("beta") && hop.message() instanceof Message.Settled settled && settled.tree() == Tree.CASH);
+    net.hold(hop ->
+        hop.to().equals("beta")
+            && hop.message() instanceof Message.Settled settled
+            && settled.tree() == Tree.CASH);
     Handle sale = shortSale().send();
     Handle purchase = itsPurchase().send();
     pass(5);
@@ -269,7 +283,11 @@ class PartialSettlementTest extends NamedDesks {
     pass(5);
 
     List<Secret> secrets =
-        net.hops.stream().map(Hop::message).filter(Message.Decided.class::isInstance).map(one -> ((Message.Decided) one).secret()).toList();
+        net.hops.stream()
+            .map(Hop::message)
+            .filter(Message.Decided.class::isInstance)
+            .map(one -> ((Message.Decided) one).secret())
+            .toList();
     assertThat(secrets).hasSize(6);
     assertThat(secrets.stream().map(Secret::word0)).doesNotHaveDuplicates();
     assertThat(secrets.stream().map(Secret::word2)).doesNotHaveDuplicates();
@@ -292,7 +310,8 @@ class PartialSettlementTest extends NamedDesks {
     run.allow("beta");
     run.set("alpha", Subtree.WHOLE, isOn);
     run.net.apply("alpha", new Command.Open(OTHER));
-    run.net.submit("alpha", new Order.Move(MAIN, OTHER, new Leg(SHARE, new Amount(Math.max(1, movedAside)))));
+    run.net.submit(
+        "alpha", new Order.Move(MAIN, OTHER, new Leg(SHARE, new Amount(Math.max(1, movedAside)))));
     List<List<Object>> hops = new ArrayList<>();
     run.net.tamper =
         hop -> {
@@ -315,9 +334,13 @@ class PartialSettlementTest extends NamedDesks {
     "10000500, 3, 1000000000, 626000",
     "9223372036854775807, 0, 9223372036854775807, 576460752303423488"
   })
-  void theUsualLeastPartIsASixteenthOrAHundredThousandInWholeUnits(long units, int decimals, long cents, long least) {
+  void theUsualLeastPartIsASixteenthOrAHundredThousandInWholeUnits(
+      long units, int decimals, long cents, long least) {
     Asset asset = decimals == 0 ? SHARE : SHARE.withDecimals(decimals);
 
-    assertThat(PartRule.USUAL.leastPart(new Leg(asset, new Amount(units)), new Leg(EURO, new Amount(cents)))).isEqualTo(least);
+    assertThat(
+            PartRule.USUAL.leastPart(
+                new Leg(asset, new Amount(units)), new Leg(EURO, new Amount(cents))))
+        .isEqualTo(least);
   }
 }

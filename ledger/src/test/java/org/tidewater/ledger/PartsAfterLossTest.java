@@ -1,45 +1,40 @@
 package org.tidewater.ledger;
 
-import org.tidewater.protocol.value.Amount;
-import org.junit.jupiter.api.BeforeEach;
-import org.tidewater.ledger.command.ByName;
-import org.tidewater.ledger.command.Clearing;
-import org.tidewater.ledger.command.Command;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.IntStream;
-import org.tidewater.protocol.value.Leg;
-import java.util.List;
-import org.tidewater.ledger.command.Match;
-import org.tidewater.ledger.command.Order;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.tidewater.ledger.command.PartRule;
-import org.tidewater.protocol.value.PartyName;
-import org.tidewater.ledger.command.PartyNames;
-import org.tidewater.ledger.command.Refusal;
-import org.tidewater.ledger.command.Remarks;
-import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.command.Revision;
-import org.tidewater.protocol.value.Scope;
-import org.tidewater.ledger.command.Status;
-import java.util.stream.Stream;
-import org.tidewater.ledger.command.Subtree;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
-import org.tidewater.ledger.TestNetwork.Handle;
-import org.tidewater.ledger.TestNetwork.Hop;
-import org.tidewater.ledger.command.Instruction;
-import org.tidewater.ledger.fail.Fail;
-import org.tidewater.ledger.command.Split;
-import org.tidewater.ledger.command.Side;
-import org.tidewater.ledger.config.Rules;
-import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.MethodSource;
 
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.ByName;
+import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartRule;
+import org.tidewater.ledger.command.PartyNames;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Remarks;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.Scope;
 
 /** Alpha has 100 shares and sells 160 for 801 cents, in parts of 15. Six settle. */
 class PartsAfterLossTest extends LostSpanFixture {
@@ -57,11 +52,23 @@ class PartsAfterLossTest extends LostSpanFixture {
     purchase = side("purchase", Side.RECEIVE, 160, 790, 0);
   }
 
-  private Command.Instruct side(String reference, Side side, long shares, long cents, int amendment) {
+  private Command.Instruct side(
+      String reference, Side side, long shares, long cents, int amendment) {
     Order.Settle order =
-        new Order.Settle(side, TestNetwork.split(SHARE, shares), TestNetwork.split(EURO, cents), deadline, Scope.NETWORK, 0, null)
+        new Order.Settle(
+                side,
+                TestNetwork.split(SHARE, shares),
+                TestNetwork.split(EURO, cents),
+                deadline,
+                Scope.NETWORK,
+                0,
+                null)
             .remarked(Remarks.NONE.splitting(new PartRule(new Leg(SHARE, new Amount(15)), false)))
-            .named(new PartyNames(null, new PartyName(side == Side.RECEIVE ? "alpha" : "beta"), new ByName(null, 0, amendment, 0)));
+            .named(
+                new PartyNames(
+                    null,
+                    new PartyName(side == Side.RECEIVE ? "alpha" : "beta"),
+                    new ByName(null, 0, amendment, 0)));
     return request(reference, order);
   }
 
@@ -131,9 +138,18 @@ class PartsAfterLossTest extends LostSpanFixture {
   }
 
   static Stream<Arguments> losses() {
-    return Stream.of("alpha", "beta", "alpha beta", "beta cust2 bank2", "alpha cust1", "alpha beta cust1 cust2 bank1 bank2")
+    return Stream.of(
+            "alpha",
+            "beta",
+            "alpha beta",
+            "beta cust2 bank2",
+            "alpha cust1",
+            "alpha beta cust1 cust2 bank1 bank2")
         .flatMap(lost ->
-            Stream.concat(Stream.of("before", "unmatched", "matched"), IntStream.of(2, 5, 9, 12, 13, 14, 15, 16, 17, 30).mapToObj(count -> "message " + count))
+            Stream.concat(
+                    Stream.of("before", "unmatched", "matched"),
+                    IntStream.of(2, 5, 9, 12, 13, 14, 15, 16, 17, 30)
+                        .mapToObj(count -> "message " + count))
                 .map(stage -> Arguments.of(lost, stage)));
   }
 
@@ -162,8 +178,16 @@ class PartsAfterLossTest extends LostSpanFixture {
     assertThat(stateAt("beta").status()).isEqualTo(Status.SETTLED);
 
     loseAndClaim(lost);
-    net.ledgers.get("alpha").rebuild().suspense().after(null).filter(one -> one.owner() == null).findAny()
-        .ifPresent(credit -> net.apply("alpha", new Clearing.Allocate(credit.settlement().attempt().hash(), null, MAIN)));
+    net.ledgers
+        .get("alpha")
+        .rebuild()
+        .suspense()
+        .after(null)
+        .filter(one -> one.owner() == null)
+        .findAny()
+        .ifPresent(credit ->
+            net.apply(
+                "alpha", new Clearing.Allocate(credit.settlement().attempt().hash(), null, MAIN)));
 
     assertBothHave(Status.SETTLED, List.of(15L, 11L, 160L, 801L));
     assertThat(stateAt("beta").match().agreed().cashUnits()).isEqualTo(801);
@@ -177,10 +201,13 @@ class PartsAfterLossTest extends LostSpanFixture {
     goOn(lost);
     Command.Instruct old = sideAt(lost);
 
-    assertThat(net.apply(lost, request("anew", old.order()))).isEqualTo(refused(Refusal.UNCLAIMED_SETTLEMENT));
+    assertThat(net.apply(lost, request("anew", old.order())))
+        .isEqualTo(refused(Refusal.UNCLAIMED_SETTLEMENT));
     Side side = ((Order.Settle) old.order()).side();
-    assertThat(claim(lost, side(old.reference().value(), side, 100, 500, 1))).isEqualTo(refused(Refusal.SETTLED_OTHERWISE));
-    assertThat(claim(lost, side("twin", side, 160, 801, 0))).isEqualTo(refused(Refusal.NOTHING_TO_CLAIM));
+    assertThat(claim(lost, side(old.reference().value(), side, 100, 500, 1)))
+        .isEqualTo(refused(Refusal.SETTLED_OTHERWISE));
+    assertThat(claim(lost, side("twin", side, 160, 801, 0)))
+        .isEqualTo(refused(Refusal.NOTHING_TO_CLAIM));
   }
 
   @Test

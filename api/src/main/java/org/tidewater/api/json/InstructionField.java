@@ -94,7 +94,10 @@ public enum InstructionField {
       Form.DECIMAL,
       InstructionRequest::leastPart,
       "By name: the smallest quantity that may settle as a part, which is at least a sixteenth. The default is a sixteenth or the quantity that is worth 100,000, whichever is more. The larger of the two sides' applies."),
-  WHOLE(Form.FLAG, InstructionRequest::whole, "It never settles in parts, as with NPAR in a sese.023.");
+  WHOLE(
+      Form.FLAG,
+      InstructionRequest::whole,
+      "It never settles in parts, as with NPAR in a sese.023.");
 
   /** What kind of value a field has. */
   public enum Form {

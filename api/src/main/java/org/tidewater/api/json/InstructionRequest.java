@@ -40,7 +40,9 @@ public record InstructionRequest(
     @Nullable String tradeDate,
     @Nullable String allegement,
     @Nullable Integer amendment,
-    @Nullable String accruedInterest, @Nullable String leastPart, @Nullable Boolean whole) {
+    @Nullable String accruedInterest,
+    @Nullable String leastPart,
+    @Nullable Boolean whole) {
 
   /** Which way the securities go, or a cash payment's cash. */
   public enum Side {
@@ -78,7 +80,9 @@ public record InstructionRequest(
         (String) values.apply(InstructionField.TRADE_DATE),
         (String) values.apply(InstructionField.ALLEGEMENT),
         (Integer) values.apply(InstructionField.AMENDMENT),
-        (String) values.apply(InstructionField.ACCRUED_INTEREST), (String) values.apply(InstructionField.LEAST_PART), (Boolean) values.apply(InstructionField.WHOLE));
+        (String) values.apply(InstructionField.ACCRUED_INTEREST),
+        (String) values.apply(InstructionField.LEAST_PART),
+        (Boolean) values.apply(InstructionField.WHOLE));
   }
 
   public InstructionRequest with(InstructionField changed, @Nullable Object value) {
@@ -142,8 +146,8 @@ public record InstructionRequest(
     private @Nullable String allegement;
     private int amendment;
     private @Nullable String accruedInterest;
- private @Nullable String leastPart;
- private boolean whole;
+    private @Nullable String leastPart;
+    private boolean whole;
 
     private Builder(String reference, Side side, Instant deadline) {
       this.reference = reference;
@@ -274,8 +278,11 @@ public record InstructionRequest(
           commonId,
           tradeDate,
           allegement,
-          amendment == 0 ? null : amendment, accruedInterest, leastPart, whole ? true : null);
- }
+          amendment == 0 ? null : amendment,
+          accruedInterest,
+          leastPart,
+          whole ? true : null);
+    }
 
     private Builder set(Asset asset, Part part) {
       if (asset.tree() == Tree.SECURITIES) {

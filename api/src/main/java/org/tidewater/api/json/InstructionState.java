@@ -57,9 +57,10 @@ public record InstructionState(
     @Nullable BusinessDay businessDay,
     @Nullable Boolean settledOtherwise,
     @Nullable Description description,
-    @Nullable Pool pool, @Nullable Parts parts) {
- /**
- * Its terms as their next amendment, with the priority and the hold that it has now. A wait for a
+    @Nullable Pool pool,
+    @Nullable Parts parts) {
+  /**
+   * Its terms as their next amendment, with the priority and the hold that it has now. A wait for a
    * second person is no hold of its own, and would outlast the approval if it were sent as one.
    */
   public InstructionRequest nextAmendment() {
@@ -87,7 +88,8 @@ public record InstructionState(
 
   /** Whether a loss has ended it, or what was left of it. */
   public boolean wasLost() {
-    return status == InstructionStatus.LOST || (parts != null && parts.rest() == InstructionStatus.LOST);
+    return status == InstructionStatus.LOST
+        || (parts != null && parts.rest() == InstructionStatus.LOST);
   }
 
   /** A block's state for each message that it was gathered from, or else this one alone. */
@@ -156,6 +158,9 @@ public record InstructionState(
         counterpartyCancelRequested,
         nearMiss,
         businessDay,
-        settledOtherwise, description, pool, parts);
+        settledOtherwise,
+        description,
+        pool,
+        parts);
   }
 }

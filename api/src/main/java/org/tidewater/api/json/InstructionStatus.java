@@ -24,11 +24,12 @@ public enum InstructionStatus {
   /** Some of its parts have settled, and the rest never will. */
   PARTLY_SETTLED;
 
- public boolean isFinal() {
+  public boolean isFinal() {
     return this == SETTLED
         || this == EXPIRED
         || this == CANCELLED
         || this == IRREGULAR
-        || this == LOST || this == PARTLY_SETTLED;
+        || this == LOST
+        || this == PARTLY_SETTLED;
   }
 }

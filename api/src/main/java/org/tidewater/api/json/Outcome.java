@@ -17,8 +17,14 @@ public record Outcome(
     String reference,
     InstructionStatus status,
     Instant finishedAt,
-    @Nullable Matching matching, @Nullable Parts parts) {
-  public Outcome(long event, String reference, InstructionStatus status, Instant finishedAt, @Nullable Matching matching) {
+    @Nullable Matching matching,
+    @Nullable Parts parts) {
+  public Outcome(
+      long event,
+      String reference,
+      InstructionStatus status,
+      Instant finishedAt,
+      @Nullable Matching matching) {
     this(event, reference, status, finishedAt, matching, null);
   }
 

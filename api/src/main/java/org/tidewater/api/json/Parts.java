@@ -26,7 +26,12 @@ public record Parts(
    *
    * @param hash as its postings in a statement have it
    */
-  public record Part(String quantity, String amount, @Nullable String accruedInterest, String hash, Instant settledAt) {}
+  public record Part(
+      String quantity,
+      String amount,
+      @Nullable String accruedInterest,
+      String hash,
+      Instant settledAt) {}
 
   /** The same trade, for only what has yet to settle. */
   public InstructionRequest remainderOf(InstructionRequest whole) {
@@ -38,6 +43,10 @@ public record Parts(
 
   /** Such as "900 settled, 700 remaining". */
   public String text() {
-    return settledQuantity + " settled, " + remainingQuantity + " " + (rest == null ? "remaining" : Json.name(rest));
+    return settledQuantity
+        + " settled, "
+        + remainingQuantity
+        + " "
+        + (rest == null ? "remaining" : Json.name(rest));
   }
 }

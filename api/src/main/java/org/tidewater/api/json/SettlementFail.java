@@ -23,7 +23,8 @@ public record SettlementFail(
     @Nullable String quantity,
     @Nullable String currency,
     @Nullable String amount,
-    String counterparty, @Nullable String settledQuantity) {
+    String counterparty,
+    @Nullable String settledQuantity) {
   /** Only this side's reasons have names. */
   public enum Cause {
     OTHER_SIDE,

@@ -1,14 +1,14 @@
 package org.tidewater.api.rows;
 
-import org.tidewater.api.json.Json;
-import org.jspecify.annotations.Nullable;
-import org.tidewater.api.json.Parts;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Outcome;
+import org.tidewater.api.json.Parts;
 import org.tidewater.api.text.Times;
 
 /** A run of outcomes as one server-sent event, with a row in each line of its data. */
@@ -49,7 +49,8 @@ public final class OutcomeRows {
                 requireNonNull(cells.next()),
                 requireNonNull(Words.STATUSES.find(cells.next())),
                 times.convert(requireNonNull(cells.next())),
-                Words.MATCHINGS.find(cells.next()), partsIn(cells)));
+                Words.MATCHINGS.find(cells.next()),
+                partsIn(cells)));
       }
     }
     return outcomes;

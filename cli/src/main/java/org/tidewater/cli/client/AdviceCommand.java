@@ -26,7 +26,8 @@ public final class AdviceCommand extends LedgerCommand {
 
   @Option(
       names = "--confirmation",
-      description = "Its sese.025 instead, once it has settled. A block has one for each account, and a trade in parts one for each part so far.")
+      description =
+          "Its sese.025 instead, once it has settled. A block has one for each account, and a trade in parts one for each part so far.")
   private boolean confirmation;
 
   @Option(

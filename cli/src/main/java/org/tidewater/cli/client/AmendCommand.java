@@ -39,7 +39,9 @@ public final class AmendCommand extends LedgerCommand {
         List.of(
             InstructionField.SETTLEMENT_DATE,
             InstructionField.COUNTERPARTY,
-            InstructionField.ACCRUED_INTEREST, InstructionField.LEAST_PART, InstructionField.WHOLE,
+            InstructionField.ACCRUED_INTEREST,
+            InstructionField.LEAST_PART,
+            InstructionField.WHOLE,
             InstructionField.COMMON_ID,
             InstructionField.TRADE_DATE));
     terms.addTo(command, fields);

@@ -18,7 +18,10 @@ public final class CancelCommand extends ReferenceCommand {
     return stop(
         desk,
         desk.cancel(reference).join(),
-        Set.of(InstructionStatus.CANCELLED, InstructionStatus.EXPIRED, InstructionStatus.PARTLY_SETTLED),
+        Set.of(
+            InstructionStatus.CANCELLED,
+            InstructionStatus.EXPIRED,
+            InstructionStatus.PARTLY_SETTLED),
         "it was not cancelled");
   }
 }

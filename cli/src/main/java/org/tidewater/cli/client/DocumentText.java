@@ -73,7 +73,8 @@ public final class DocumentText {
         + outcome.reference()
         + "  "
         + Json.name(outcome.status())
-        + matching(outcome.status(), outcome.matching()) + (outcome.parts() == null ? "" : "  " + outcome.parts().text());
+        + matching(outcome.status(), outcome.matching())
+        + (outcome.parts() == null ? "" : "  " + outcome.parts().text());
   }
 
   static String status(InstructionState state) {
@@ -83,7 +84,11 @@ public final class DocumentText {
 
   /** What has settled has matched. */
   private static String matching(InstructionStatus status, @Nullable Matching matching) {
-    return matching == null || status == InstructionStatus.SETTLED || status == InstructionStatus.PARTLY_SETTLED ? "" : " " + Json.name(matching);
+    return matching == null
+            || status == InstructionStatus.SETTLED
+            || status == InstructionStatus.PARTLY_SETTLED
+        ? ""
+        : " " + Json.name(matching);
   }
 
   static String legs(InstructionRequest terms) {
@@ -153,7 +158,11 @@ public final class DocumentText {
             addField(
                 text,
                 "settled_part",
-                "%s for %s at %s".formatted(part.path("quantity").asString(), part.path("amount").asString(), part.path("settled_at").asString())));
+                "%s for %s at %s"
+                    .formatted(
+                        part.path("quantity").asString(),
+                        part.path("amount").asString(),
+                        part.path("settled_at").asString())));
       } else if (value.isArray()) {
         value.forEach(share ->
             addField(
@@ -172,8 +181,8 @@ public final class DocumentText {
   }
 
   private static String meaning(InstructionState state) {
- return switch (state.status()) {
- case PARTLY_SETTLED -> ": " + requireNonNull(state.parts()).text();
+    return switch (state.status()) {
+      case PARTLY_SETTLED -> ": " + requireNonNull(state.parts()).text();
       case HELD, SCHEDULED, SHORT, PENDING, LOCKED, OVERDUE, SETTLED -> "";
       case LOST -> ": it was open when the ledger lost work, and has moved nothing in these books";
       case IRREGULAR -> ": only one leg was booked, because another party broke the protocol";

@@ -17,7 +17,6 @@ import org.tidewater.api.disk.WholeFile;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
-import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Loss;
 import org.tidewater.api.json.Waiting;
 import org.tidewater.api.json.WhoAmI;
@@ -111,9 +110,7 @@ public final class LostCommand extends LedgerCommand {
         client.history().finished(null, null, null, Consistency.AS_IT_STANDS),
         state -> {
           // Newest first, and a claim can still settle one that was lost.
-          if (state.client().equals(whose)
-              && seen.add(state.reference())
-              && state.wasLost()) {
+          if (state.client().equals(whose) && seen.add(state.reference()) && state.wasLost()) {
             lost.add(state);
           }
         });
@@ -153,7 +150,8 @@ public final class LostCommand extends LedgerCommand {
         : List.of(
             state.reference(),
             requireNonNullElse(terms.counterparty(), ""),
-            DocumentText.legs(state.parts() == null ? terms : state.parts().remainderOf(terms)) + (state.parts() == null ? "" : " (the rest, after parts)")
+            DocumentText.legs(state.parts() == null ? terms : state.parts().remainderOf(terms))
+                + (state.parts() == null ? "" : " (the rest, after parts)")
                 + (state.settledOtherwise() == null ? "" : " (an amendment of it has settled)"));
   }
 }

@@ -49,7 +49,10 @@ abstract class ReferenceCommand extends LedgerCommand {
     }
     return !state.status().isFinal()
         || state.status() == InstructionStatus.SETTLED
-        || failure(state.parts() == null ? "It has ended without settling." : "It has ended before all its parts settled.");
+        || failure(
+            state.parts() == null
+                ? "It has ended without settling."
+                : "It has ended before all its parts settled.");
   }
 
   /**

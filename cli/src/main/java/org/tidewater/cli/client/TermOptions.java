@@ -106,12 +106,12 @@ final class TermOptions {
                   && Objects.equals(base.cashAccount(), base.securitiesAccount()));
 
       case LEAST_PART -> given(InstructionField.WHOLE) != null;
- case WHOLE -> given(InstructionField.LEAST_PART) != null;
- default -> false;
- };
- }
+      case WHOLE -> given(InstructionField.LEAST_PART) != null;
+      default -> false;
+    };
+  }
 
- private @Nullable Object given(InstructionField field) {
+  private @Nullable Object given(InstructionField field) {
     OptionSpec option = options.get(field);
     return option == null ? null : option.getValue();
   }

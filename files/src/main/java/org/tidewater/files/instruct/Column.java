@@ -29,7 +29,9 @@ enum Column {
   TRADE_DATE,
   ALLEGEMENT,
   AMENDMENT,
-  ACCRUED_INTEREST, LEAST_PART, WHOLE,
+  ACCRUED_INTEREST,
+  LEAST_PART,
+  WHOLE,
   BLOCK;
 
   private final String title = Json.name(this);

@@ -118,7 +118,15 @@ final class ColumnSynonyms {
       // A plain "Trade ID" is as often the desk's own, which would stop every match.
       case COMMON_ID -> "common trade id, common ref, common reference, CmonId";
       case LEAST_PART -> "minimum part, minimum partial quantity";
- case WHOLE, TICKET, INTERNAL, BY_NAME, TRADE_DATE, ALLEGEMENT, AMENDMENT, ACCRUED_INTEREST, BLOCK ->
+      case WHOLE,
+          TICKET,
+          INTERNAL,
+          BY_NAME,
+          TRADE_DATE,
+          ALLEGEMENT,
+          AMENDMENT,
+          ACCRUED_INTEREST,
+          BLOCK ->
           "";
     };
   }

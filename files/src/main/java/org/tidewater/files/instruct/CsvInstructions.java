@@ -169,7 +169,7 @@ final class CsvInstructions {
       runOns.observe(row);
       numbers.observe(layout.text(row, Column.QUANTITY));
       numbers.observe(layout.text(row, Column.LEAST_PART));
- numbers.observe(layout.text(row, Column.AMOUNT));
+      numbers.observe(layout.text(row, Column.AMOUNT));
       numbers.observe(layout.text(row, Column.ACCRUED_INTEREST));
       observeTime(layout.text(row, Column.DEADLINE));
       observeTime(layout.text(row, Column.SETTLEMENT_DATE));
@@ -264,7 +264,8 @@ final class CsvInstructions {
       case SIDE -> word -> Words.side(word).name();
       case ISIN, CURRENCY, SECURITIES_ACCOUNT, CASH_ACCOUNT, TICKET, ALLEGEMENT ->
           UnaryOperator.identity();
-      case QUANTITY, LEAST_PART -> text -> reader.plain(text, decimalsOf(layout.text(row, Column.ISIN), text), separator);
+      case QUANTITY, LEAST_PART ->
+          text -> reader.plain(text, decimalsOf(layout.text(row, Column.ISIN), text), separator);
       case AMOUNT, ACCRUED_INTEREST ->
           text -> reader.plain(text, scale(layout.text(row, Column.CURRENCY)), separator);
       case DEADLINE -> this::deadline;

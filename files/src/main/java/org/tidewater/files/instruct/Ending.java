@@ -127,8 +127,9 @@ final class Ending {
           !layout.text(row, Column.COUNTERPARTY).isEmpty()
               && ENDS_IN_ONE_DIGIT.matcher(layout.tradeDate(row.getFields())).find();
       case SETTLEMENT_DATE -> cell.isEmpty() || dateMayGoOn(cell, isShort);
-      case LEAST_PART -> !cell.isEmpty() && numberMayGoOn(cell, rules.decimalsOf(layout.text(row, Column.ISIN)));
- case PRIORITY, INTERNAL, HOLD, WHOLE, BY_NAME, ALLEGEMENT, AMENDMENT, BLOCK -> cell.isEmpty();
+      case LEAST_PART ->
+          !cell.isEmpty() && numberMayGoOn(cell, rules.decimalsOf(layout.text(row, Column.ISIN)));
+      case PRIORITY, INTERNAL, HOLD, WHOLE, BY_NAME, ALLEGEMENT, AMENDMENT, BLOCK -> cell.isEmpty();
     };
   }
 

@@ -1,6 +1,5 @@
 package org.tidewater.files.instruct;
 
-import org.tidewater.api.json.Parts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -19,6 +18,7 @@ import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Share;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.Loss;
+import org.tidewater.api.json.Parts;
 import org.tidewater.files.Shares;
 
 /** A CSV file that instructs anew what a ledger has ended as lost. */
@@ -60,7 +60,10 @@ public final class LostRows {
           ? new Lost(terms, note)
           : new Lost(
               parts.remainderOf(terms),
-              "the rest, after " + parts.settledQuantity() + " settled" + (note.isEmpty() ? "" : "; " + note));
+              "the rest, after "
+                  + parts.settledQuantity()
+                  + " settled"
+                  + (note.isEmpty() ? "" : "; " + note));
     }
   }
 

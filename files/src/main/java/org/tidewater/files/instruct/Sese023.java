@@ -1,7 +1,7 @@
 package org.tidewater.files.instruct;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Map.entry;
+import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
 import java.time.DateTimeException;
@@ -64,8 +64,8 @@ final class Sese023 {
           entry(Column.TRADE_DATE, List.of("TradDtls/TradDt/Dt/Dt", "TradDtls/TradDt/Dt/DtTm")),
           entry(Column.COMMON_ID, List.of("SttlmTpAndAddtlParams/CmonId")),
           entry(Column.LEAST_PART, List.of(NOTES)),
- entry(Column.WHOLE, List.of("SttlmParams/PrtlSttlmInd")),
- entry(Column.PRIORITY, List.of("SttlmParams/Prty/Nmrc")),
+          entry(Column.WHOLE, List.of("SttlmParams/PrtlSttlmInd")),
+          entry(Column.PRIORITY, List.of("SttlmParams/Prty/Nmrc")),
           entry(Column.HOLD, List.of("SttlmParams/HldInd/Ind", "SttlmParams/HldInd")));
 
   private static final int PLAIN_DATE_LENGTH = "2030-01-31".length();
@@ -87,7 +87,7 @@ final class Sese023 {
   private static final Pattern BY_NAME = Pattern.compile("(?<![^\\s,;])MATCH/(NAME)(?![^\\s,;.])");
   private static final Pattern AMENDMENT = Pattern.compile("(?<![^\\s,;])AMENDMENT/([^\\s,;]+)");
   private static final Pattern LEAST_PART = Pattern.compile("(?<![^\\s,;])LEASTPART/([^\\s,;]+)");
- private static final Pattern ALLEGEMENT = Pattern.compile("(?<![^\\s,;])ALLEGEMENT/([^\\s,;]+)");
+  private static final Pattern ALLEGEMENT = Pattern.compile("(?<![^\\s,;])ALLEGEMENT/([^\\s,;]+)");
 
   private static final Pattern TIME_WITH_OFFSET = Pattern.compile("[^T]*T[^Z+-]*[Z+-].*");
   private static final Pattern DECIMAL =

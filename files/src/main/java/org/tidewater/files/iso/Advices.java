@@ -1,10 +1,10 @@
 package org.tidewater.files.iso;
 
-import org.tidewater.api.json.InstructionStatus;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
 import org.tidewater.api.json.InstructionState;
+import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.StatusChange;
 
 /** The messages that tell of an instruction as it stood at some moment, or of an allegement. */

@@ -89,6 +89,6 @@ public final class Camt054 {
     out.put("CdtDbtInd", booking.isDebit() ? "DBIT" : "CRDT");
     out.put("FinInstrmId/ISIN", terms.isin());
     out.account("SfkpgAcct", terms.securitiesAccount());
- out.put("AddtlTxInf", booking.instalment(share.market()).map(Instalment::text).orElse(null));
+    out.put("AddtlTxInf", booking.instalment(share.market()).map(Instalment::text).orElse(null));
   }
 }

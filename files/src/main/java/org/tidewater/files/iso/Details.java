@@ -1,6 +1,5 @@
 package org.tidewater.files.iso;
 
-import org.tidewater.api.json.Parts;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -15,6 +14,7 @@ import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Side;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.Parts;
 import org.tidewater.api.text.SettlementDay;
 import org.tidewater.protocol.value.SettlementDate;
 

@@ -1,14 +1,15 @@
 package org.tidewater.files.iso;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
-import java.util.List;
 import org.tidewater.api.json.Parts;
-import static java.util.Objects.requireNonNull;
 
 /**
  * One settled part of a trade, with what had settled before it and what was left.
@@ -34,17 +35,21 @@ record Instalment(Details details, String hash, Instant settledAt, Figures befor
     Parts parts = requireNonNull(state.parts());
     Details whole = new Details(state, market);
     Figures total =
-        new Figures(parts.settledQuantity(), parts.settledAmount()).plus(new Figures(parts.remainingQuantity(), parts.remainingAmount()));
+        new Figures(parts.settledQuantity(), parts.settledAmount())
+            .plus(new Figures(parts.remainingQuantity(), parts.remainingAmount()));
     Figures before = new Figures("0", "0");
     List<Instalment> all = new ArrayList<>();
     for (Parts.Part part : parts.settled()) {
       InstructionRequest terms =
-          whole.instruction()
+          whole
+              .instruction()
               .with(InstructionField.QUANTITY, part.quantity())
               .with(InstructionField.AMOUNT, part.amount())
               .with(InstructionField.ACCRUED_INTEREST, part.accruedInterest());
       Figures after = before.plus(new Figures(part.quantity(), part.amount()));
-      all.add(new Instalment(whole.of(terms), part.hash(), part.settledAt(), before, total.minus(after)));
+      all.add(
+          new Instalment(
+              whole.of(terms), part.hash(), part.settledAt(), before, total.minus(after)));
       before = after;
     }
     return all;
@@ -61,11 +66,14 @@ record Instalment(Details details, String hash, Instant settledAt, Figures befor
 
   String text() {
     return "PARTS: %s settled, %s remaining"
-        .formatted(before.quantity.add(new BigDecimal(details.instruction().quantity())).toPlainString(), left.quantity.toPlainString());
+        .formatted(
+            before.quantity.add(new BigDecimal(details.instruction().quantity())).toPlainString(),
+            left.quantity.toPlainString());
   }
 
   void writeProgress(Writer out, String within) {
-    boolean isFaceAmount = details.market().isFaceAmount(requireNonNull(details.instruction().isin()));
+    boolean isFaceAmount =
+        details.market().isFaceAmount(requireNonNull(details.instruction().isin()));
     out.quantity(within + "PrevslySttldQty", isFaceAmount, before.quantity.toPlainString());
     out.quantity(within + "RmngToBeSttldQty", isFaceAmount, left.quantity.toPlainString());
     details.writeCash(out, within + "PrevslySttldAmt", before.amount.toPlainString());

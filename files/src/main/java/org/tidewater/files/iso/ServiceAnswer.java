@@ -1,6 +1,7 @@
 package org.tidewater.files.iso;
 
 import static java.util.Objects.requireNonNullElse;
+
 import java.time.Instant;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ErrorCode;
@@ -26,7 +27,10 @@ public sealed interface ServiceAnswer {
   /** For a control that the ledger has taken, or would. {@code state} is the one after it. */
   static ServiceAnswer of(ServiceRequest request, InstructionState state) {
     // A request concerns only what has yet to settle.
-    InstructionStatus status = state.parts() == null ? state.status() : requireNonNullElse(state.parts().rest(), state.status());
+    InstructionStatus status =
+        state.parts() == null
+            ? state.status()
+            : requireNonNullElse(state.parts().rest(), state.status());
     if (request.asks() instanceof ServiceRequest.Cancel && status == InstructionStatus.CANCELLED) {
       return new Done(request, state);
     } else if (status == InstructionStatus.SETTLED || state.isDecided()) {
@@ -34,7 +38,12 @@ public sealed interface ServiceAnswer {
     } else if (status == InstructionStatus.IRREGULAR) {
       return new Denied(request, "OTHR", "it has ended, with only one leg booked");
     } else if (status.isFinal()) {
-      return new Denied(request, "DCAN", state.parts() == null ? "it has ended without settling" : "it has ended: " + state.parts().text());
+      return new Denied(
+          request,
+          "DCAN",
+          state.parts() == null
+              ? "it has ended without settling"
+              : "it has ended: " + state.parts().text());
     }
     String underWay = "it takes effect if the attempt that is under way fails";
     return switch (request.asks()) {

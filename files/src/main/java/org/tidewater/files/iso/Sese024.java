@@ -1,6 +1,5 @@
 package org.tidewater.files.iso;
 
-import org.tidewater.api.json.Parts;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
@@ -18,6 +17,7 @@ import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Matching;
 import org.tidewater.api.json.NearMiss;
+import org.tidewater.api.json.Parts;
 import org.tidewater.api.json.SettlementFail;
 import org.tidewater.api.json.Waiting;
 import org.tidewater.files.FileException;
@@ -57,7 +57,9 @@ public final class Sese024 {
   /** The standard's advice is about what has yet to settle, if anything has. */
   private static Details unsettled(InstructionState state, Market market) {
     Details whole = new Details(state, market);
-    return state.status() == InstructionStatus.SETTLED ? whole : whole.remainderAfter(state.parts());
+    return state.status() == InstructionStatus.SETTLED
+        ? whole
+        : whole.remainderAfter(state.parts());
   }
 
   private static @Nullable String note(InstructionState state, @Nullable String ticket) {
@@ -156,7 +158,10 @@ public final class Sese024 {
       out.status(path + "/PdgPrcg", OTHER, requireNonNull(state.waiting()).text());
     } else if (state.status() == InstructionStatus.PARTLY_SETTLED) {
       Parts parts = requireNonNull(state.parts());
-      out.status(path + "/Canc", parts.rest() == InstructionStatus.CANCELLED ? "CANI" : "CANS", parts.text());
+      out.status(
+          path + "/Canc",
+          parts.rest() == InstructionStatus.CANCELLED ? "CANI" : "CANS",
+          parts.text());
     } else if (state.status() == InstructionStatus.CANCELLED) {
       out.status(path + "/Canc", "CANI", null);
     } else if (state.status() == InstructionStatus.EXPIRED) {

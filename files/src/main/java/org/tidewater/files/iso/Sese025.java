@@ -15,7 +15,10 @@ import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Pool;
 import org.tidewater.files.Shares;
 
-/** Writes the confirmation that securities have settled. A block has one for each account, and a trade in parts one for each part. */
+/**
+ * Writes the confirmation that securities have settled. A block has one for each account, and a
+ * trade in parts one for each part.
+ */
 public final class Sese025 {
   private static final String VERSION = "sese.025.001.12";
 
@@ -25,20 +28,24 @@ public final class Sese025 {
   private Sese025() {}
 
   public static boolean confirms(InstructionState state) {
-    boolean hasSettled = state.status() == InstructionStatus.SETTLED || (state.parts() != null && !state.parts().settled().isEmpty());
+    boolean hasSettled =
+        state.status() == InstructionStatus.SETTLED
+            || (state.parts() != null && !state.parts().settled().isEmpty());
     return hasSettled && state.instruction() != null && state.instruction().isin() != null;
   }
 
   public static boolean hasSeveral(InstructionState state) {
-    return requireNonNull(state.instruction()).securitiesAllocations() != null || state.parts() != null;
- }
+    return requireNonNull(state.instruction()).securitiesAllocations() != null
+        || state.parts() != null;
+  }
 
   /** Only for what it {@link #confirms}. */
   public static void write(Writer out, InstructionState state, Market market) {
     if (state.parts() != null) {
       Instalment.allOf(state, market).forEach(part -> confirm(out, state, part));
     } else {
-      sharesOf(state, market).forEach(one -> confirm(out, state, one.details(), one.allocation(), null));
+      sharesOf(state, market)
+          .forEach(one -> confirm(out, state, one.details(), one.allocation(), null));
     }
   }
 
@@ -61,7 +68,7 @@ public final class Sese025 {
   record Confirmed(Details details, @Nullable String allocation) {}
 
   /** For a trade in parts, that is what has yet to settle. */
- static List<Confirmed> sharesOf(InstructionState state, Market market) {
+  static List<Confirmed> sharesOf(InstructionState state, Market market) {
     Details whole = new Details(state, market);
     List<Share> securities = whole.instruction().securitiesAllocations();
     if (state.pool() != null && state.pool().parts() != null) {
@@ -150,8 +157,12 @@ public final class Sese025 {
   }
 
   private static void confirm(
-      Writer out, InstructionState state, Details details, @Nullable String allocation, @Nullable Instalment part) {
- InstructionRequest terms = details.instruction();
+      Writer out,
+      InstructionState state,
+      Details details,
+      @Nullable String allocation,
+      @Nullable Instalment part) {
+    InstructionRequest terms = details.instruction();
     out.document(
         VERSION,
         "SctiesSttlmTxConf",
@@ -164,17 +175,18 @@ public final class Sese025 {
           out.put(
               "TxIdDtls/PoolId", allocation == null ? null : Aliases.reference(state.reference()));
           out.put("AddtlParams/PrtlSttlm", part == null ? null : part.isLast() ? "PARC" : "PAIN");
- out.put("TradDtls/TradId", details.description().tradeId());
+          out.put("TradDtls/TradId", details.description().tradeId());
           out.put("TradDtls/UnqTxIdr", details.description().uniqueTransactionId());
           out.put("TradDtls/TradDt/Dt/Dt", details.tradeDate());
           details.writeSettlementDate(out, "TradDtls/SttlmDt");
-          out.put("TradDtls/FctvSttlmDt/Dt/DtTm", part == null ? state.finishedAt() : part.settledAt());
+          out.put(
+              "TradDtls/FctvSttlmDt/Dt/DtTm", part == null ? state.finishedAt() : part.settledAt());
           out.codes("TradDtls/TradTxCond", details.description().tradeConditions());
           out.put("FinInstrmId/ISIN", terms.isin());
           details.writeQuantity(out, "QtyAndAcctDtls/SttldQty/Qty");
- if (part != null) {
- part.writeProgress(out, "QtyAndAcctDtls/");
- }
+          if (part != null) {
+            part.writeProgress(out, "QtyAndAcctDtls/");
+          }
           out.account("QtyAndAcctDtls/SfkpgAcct", terms.securitiesAccount());
           out.put(
               "QtyAndAcctDtls/CshAcct/Prtry",

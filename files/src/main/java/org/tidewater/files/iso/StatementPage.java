@@ -1,6 +1,5 @@
 package org.tidewater.files.iso;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -8,6 +7,7 @@ import java.time.Instant;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -29,7 +29,9 @@ public record StatementPage(
     Optional<Instalment> instalment(Market market) {
       return cause == null || cause.parts() == null
           ? Optional.empty()
-          : Instalment.allOf(cause, market).stream().filter(part -> part.hash().equals(movement.hash())).findAny();
+          : Instalment.allOf(cause, market).stream()
+              .filter(part -> part.hash().equals(movement.hash()))
+              .findAny();
     }
 
     String size() {
@@ -85,8 +87,12 @@ public record StatementPage(
                 .collect(
                     groupingBy(one -> requireNonNullElse(account.apply(one.instruction()), "")));
     return booking ->
-        booking.cause() == null ? List.of() : booking.cause().parts() != null ? booking.instalment(market).map(Instalment::details).stream().toList() : known
-                .computeIfAbsent(booking.cause(), sharing)
-                .getOrDefault(booking.movement().account(), List.of());
+        booking.cause() == null
+            ? List.of()
+            : booking.cause().parts() != null
+                ? booking.instalment(market).map(Instalment::details).stream().toList()
+                : known
+                    .computeIfAbsent(booking.cause(), sharing)
+                    .getOrDefault(booking.movement().account(), List.of());
   }
 }

@@ -219,7 +219,8 @@ final class Story {
             null,
             null,
             null,
-            null, null));
+            null,
+            null));
   }
 
   /** A party's whole ledger, at link position 9. */

@@ -1,8 +1,9 @@
 package org.tidewater.ledger.archive;
 
-import org.tidewater.ledger.command.Abridgement;
 import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.AsLost;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Milestones;
@@ -45,7 +46,9 @@ public record Ending(
 
   /** Its order, only if it went in parts. */
   Order.@Nullable Settle divided() {
-    return match == null || match.parts() == null ? null : StoredOrder.order(stored, requireNonNull(hash), Abridgement.NONE);
+    return match == null || match.parts() == null
+        ? null
+        : StoredOrder.order(stored, requireNonNull(hash), Abridgement.NONE);
   }
 
   @Nullable HashLock usedHash() {

@@ -31,7 +31,13 @@ final class NewestOutcomes {
         notices.clear();
       }
       notices.add(
-          new Notice(event, ending.reference(), ending.status(), nowMillis, ending.match(), ending.divided()));
+          new Notice(
+              event,
+              ending.reference(),
+              ending.status(),
+              nowMillis,
+              ending.match(),
+              ending.divided()));
       size++;
     }
   }

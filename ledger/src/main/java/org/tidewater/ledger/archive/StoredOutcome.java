@@ -49,7 +49,9 @@ record StoredOutcome(int client, Instruction instruction) {
   }
 
   boolean hasBooked() {
-    return instruction.status() == Status.SETTLED || instruction.status() == Status.PARTLY_SETTLED || instruction.status() == Status.IRREGULAR;
+    return instruction.status() == Status.SETTLED
+        || instruction.status() == Status.PARTLY_SETTLED
+        || instruction.status() == Status.IRREGULAR;
   }
 
   boolean heldSecret() {

@@ -58,7 +58,8 @@ final class Holdings {
   boolean isDue(int account, long key, long units) {
     long[] table = dues.get(account);
     long high = figures.first(table, key);
-    return high > units >>> Integer.SIZE || figures.second(table, key) >= units - (high << Integer.SIZE);
+    return high > units >>> Integer.SIZE
+        || figures.second(table, key) >= units - (high << Integer.SIZE);
   }
 
   /** Or 0, if it has a table or nothing. */

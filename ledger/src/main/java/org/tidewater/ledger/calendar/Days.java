@@ -1,7 +1,5 @@
 package org.tidewater.ledger.calendar;
 
-import org.tidewater.protocol.value.Amount;
-import org.tidewater.ledger.instruction.Division;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -18,6 +16,7 @@ import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.fail.Fail;
 import org.tidewater.ledger.instruction.Blocker;
 import org.tidewater.ledger.instruction.DatedRow;
+import org.tidewater.ledger.instruction.Division;
 import org.tidewater.ledger.instruction.EarlierVersions;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.InstructionTimers;
@@ -26,6 +25,7 @@ import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Leg;
@@ -339,7 +339,7 @@ public final class Days {
   private static Fail lastFailOf(InstructionRow row) {
     Order.Settle order = row.order();
     Division.Progress progress = row.division().progress();
- return new Fail(
+    return new Fail(
         row.client(),
         row.reference().value(),
         row.failedDay(),
@@ -347,7 +347,8 @@ public final class Days {
         row.failCause(),
         order.side(),
         legIn(Tree.SECURITIES, row),
-        legIn(Tree.CASH, row), progress == null ? 0 : progress.done().quantity(),
+        legIn(Tree.CASH, row),
+        progress == null ? 0 : progress.done().quantity(),
         String.valueOf(order.names().counterparty()),
         Subtree.around(order));
   }

@@ -207,7 +207,8 @@ public sealed interface Command {
    * @param isOn or null to follow the sub-tree above it again
    * @param revision of all such settings, as the sender last saw it
    */
-  record SetPartials(Subtree subtree, @Nullable Boolean isOn, Revision revision) implements Request {}
+  record SetPartials(Subtree subtree, @Nullable Boolean isOn, Revision revision)
+      implements Request {}
 
   /**
    * A replica tells a ledger that has no limit of its own what its process can spare. That is its

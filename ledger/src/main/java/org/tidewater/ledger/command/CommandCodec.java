@@ -223,7 +223,9 @@ public final class CommandCodec {
               Subtree.read(in),
               in.readNullable(from -> from.readEnum(PausePolicy.values())),
               Revision.read(in));
-      case 91 -> new Command.SetPartials(Subtree.read(in), in.readNullable(ByteReader::readBoolean), Revision.read(in));
+      case 91 ->
+          new Command.SetPartials(
+              Subtree.read(in), in.readNullable(ByteReader::readBoolean), Revision.read(in));
       case 30, 38 ->
           new Command.Restrict(
               in.readNullable(LedgerName::read), in.readBoolean(), Revision.read(in), tag == 38);

@@ -1,13 +1,13 @@
 package org.tidewater.ledger.command;
 
-import org.tidewater.protocol.value.HashLock;
-import java.util.stream.Stream;
-import org.tidewater.protocol.value.Tree;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.tape.Compact;
 import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -89,19 +89,22 @@ public record Match(
 
     public Parts and(Part next) {
       return new Parts(step, Stream.concat(settled.stream(), Stream.of(next)).toList(), null);
- }
+    }
 
- public Parts ending(@Nullable Status how) {
- return new Parts(step, settled, how);
- }
+    public Parts ending(@Nullable Status how) {
+      return new Parts(step, settled, how);
+    }
 
     public void write(ByteWriter out) {
       out.writeVarint(step).writeList(settled, Part::write);
- out.writeNullable(rest, (status, to) -> to.writeEnum(status));
+      out.writeNullable(rest, (status, to) -> to.writeEnum(status));
     }
 
     public static Parts read(ByteReader in) {
-      return new Parts(in.readVarint(), List.copyOf(in.readList(Part::read)), in.readNullable(from -> from.readEnum(Status.values())));
+      return new Parts(
+          in.readVarint(),
+          List.copyOf(in.readList(Part::read)),
+          in.readNullable(from -> from.readEnum(Status.values())));
     }
 
     public long unitsIn(Tree tree) {
@@ -141,14 +144,16 @@ public record Match(
       out.writeEnum(isUnconfirmed ? Stage.UNCONFIRMED : Stage.UNMATCHED);
     }
     out.writeByte(
-        (counterpartyCancels ? COUNTERPARTY_CANCELS : 0) | (amendedMillis != 0 ? AMENDED : 0) | (detail instanceof Parts ? IN_PARTS : 0));
+        (counterpartyCancels ? COUNTERPARTY_CANCELS : 0)
+            | (amendedMillis != 0 ? AMENDED : 0)
+            | (detail instanceof Parts ? IN_PARTS : 0));
     out.writeVarint(Integer.toUnsignedLong(original));
     if (amendedMillis != 0) {
       out.writeVarint(amendedMillis);
     }
     if (detail instanceof Parts parts) {
- parts.write(out);
- }
+      parts.write(out);
+    }
   }
 
   public static Match read(long deadlineMillis, ByteReader in) {
@@ -160,6 +165,7 @@ public record Match(
         stage == Stage.UNCONFIRMED,
         (flags & COUNTERPARTY_CANCELS) != 0,
         (int) in.readVarint(),
-        (flags & AMENDED) != 0 ? in.readVarint() : 0, (flags & IN_PARTS) != 0 ? Parts.read(in) : null);
+        (flags & AMENDED) != 0 ? in.readVarint() : 0,
+        (flags & IN_PARTS) != 0 ? Parts.read(in) : null);
   }
 }

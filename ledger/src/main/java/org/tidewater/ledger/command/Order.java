@@ -179,9 +179,12 @@ public sealed interface Order {
 
     /** As an amendment of that order, whose description and refusal of parts stand by default. */
     public Settle amending(Settle earlier) {
-      boolean staysWhole = earlier.remarks.partRule().isWhole() && remarks.partRule().equals(PartRule.USUAL);
+      boolean staysWhole =
+          earlier.remarks.partRule().isWhole() && remarks.partRule().equals(PartRule.USUAL);
       Settle described = describedAs(earlier);
-      return staysWhole ? described.remarked(described.remarks.splitting(new PartRule(null, true))) : described;
+      return staysWhole
+          ? described.remarked(described.remarks.splitting(new PartRule(null, true)))
+          : described;
     }
 
     private Settle describedAs(Settle earlier) {

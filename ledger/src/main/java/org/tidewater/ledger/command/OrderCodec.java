@@ -72,7 +72,9 @@ public final class OrderCodec {
           .writeByte(
               (held ? HELD : 0)
                   | (remarks.accruedUnits() == 0 ? 0 : ACCRUES)
-                  | (remarks.isOnlyTerms() ? 0 : REMARKS) | (remarks.partRule().least() == null ? 0 : LEAST_PART) | (remarks.partRule().isWhole() ? WHOLE : 0)
+                  | (remarks.isOnlyTerms() ? 0 : REMARKS)
+                  | (remarks.partRule().least() == null ? 0 : LEAST_PART)
+                  | (remarks.partRule().isWhole() ? WHOLE : 0)
                   | (endsWithItsDay ? ENDS_WITH_ITS_DAY : 0));
       if (level > 0) {
         date.write(out);

@@ -1,9 +1,9 @@
 package org.tidewater.ledger.command;
 
 import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.CurrencyScales;
 import org.tidewater.protocol.value.Leg;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a trade by name says about settling in parts.

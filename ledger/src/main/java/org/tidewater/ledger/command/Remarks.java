@@ -21,8 +21,9 @@ public record Remarks(
     String description,
     @Nullable Pool pool,
     PartList parts,
- PartRule partRule) {
- public static final Remarks NONE = new Remarks(0, Revision.ANY, "", null, PartList.NONE, PartRule.USUAL);
+    PartRule partRule) {
+  public static final Remarks NONE =
+      new Remarks(0, Revision.ANY, "", null, PartList.NONE, PartRule.USUAL);
   public static final int MAX_DESCRIPTION_LENGTH = 500;
 
   /** So many instructions under this id are one block, whose reference is the id. */
@@ -74,14 +75,17 @@ public record Remarks(
   /** What a copy must repeat. Releases up to 0.5.0 kept nothing else of the same request. */
   Remarks terms() {
     Remarks terms = accruedUnits == 0 ? NONE : NONE.withAccrued(accruedUnits);
-    return partRule.least() == null ? terms : terms.splitting(new PartRule(partRule.least(), false));
+    return partRule.least() == null
+        ? terms
+        : terms.splitting(new PartRule(partRule.least(), false));
   }
 
   boolean isOnlyTerms() {
     return priorityRevision.equals(Revision.ANY)
         && description.isEmpty()
         && pool == null
-        && parts.equals(PartList.NONE) && !partRule.isWhole();
+        && parts.equals(PartList.NONE)
+        && !partRule.isWhole();
   }
 
   /** All but its {@link #terms}. */
@@ -96,6 +100,7 @@ public record Remarks(
         new Revision(in.readVarint() - 1),
         Compact.readText(in),
         in.readNullable(Pool::read),
-        new PartList(Compact.readText(in)), PartRule.USUAL);
+        new PartList(Compact.readText(in)),
+        PartRule.USUAL);
   }
 }

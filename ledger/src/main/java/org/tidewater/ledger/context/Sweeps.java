@@ -94,6 +94,7 @@ public final class Sweeps {
     return Section.flat(
         tag,
         out -> sweeps.forEach(sweep -> sweep.write(out)),
-        in -> sweeps.stream().takeWhile(_ -> in.remaining() > 0).forEach(sweep -> sweep.restore(in)));
+        in ->
+            sweeps.stream().takeWhile(_ -> in.remaining() > 0).forEach(sweep -> sweep.restore(in)));
   }
 }

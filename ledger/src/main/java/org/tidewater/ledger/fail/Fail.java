@@ -37,7 +37,8 @@ public record Fail(
     FailCause cause,
     Side side,
     @Nullable Leg securities,
-    @Nullable Leg cash, long settledUnits,
+    @Nullable Leg cash,
+    long settledUnits,
     String counterparty,
     Subtree accounts) {
   private static final Actor NOBODY = new Actor("", false);
@@ -105,14 +106,16 @@ public record Fail(
     int start = detail.startsWith(UNDER) ? detail.indexOf(' ') + 1 : 0;
     String[] words = detail.substring(start).split(" ", 7);
     String[] securities = words[4].split(AFTER, 2);
- return new Fail(
+    return new Fail(
         requireNonNull(action.client()),
         action.subject(),
         day(words[0]),
         day(words[1]),
         FailCause.valueOf(words[2]),
         Side.valueOf(words[3]),
-        leg(securities[0]), leg(words[5]), securities.length == 1 ? 0 : Long.parseLong(securities[1]),
+        leg(securities[0]),
+        leg(words[5]),
+        securities.length == 1 ? 0 : Long.parseLong(securities[1]),
         words[6],
         start == 0
             ? Subtree.WHOLE

@@ -34,13 +34,7 @@ public record Details(
       Cause.Origin origin, byte[] stored, @Nullable ResolvedLeg gives, @Nullable ResolvedLeg gets) {
     int checksum = Damage.checksum(stored, 0, stored.length);
     return new Details(
-        origin.client(),
-        origin.sharedDepth(),
-        stored,
-        checksum,
-        gives,
-        gets,
-        Extras.NONE);
+        origin.client(), origin.sharedDepth(), stored, checksum, gives, gets, Extras.NONE);
   }
 
   @Override

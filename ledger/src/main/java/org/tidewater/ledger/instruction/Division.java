@@ -1,16 +1,16 @@
 package org.tidewater.ledger.instruction;
 
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Match;
+import org.tidewater.ledger.command.PartRule;
+import org.tidewater.ledger.seal.PartOffer;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.ledger.command.Match;
-import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.seal.PartOffer;
-import org.tidewater.ledger.command.PartRule;
-import org.tidewater.protocol.value.Tree;
 
 /**
- * What a trade keeps about settling in parts. Once it has a {@link Progress}, its row's hash and legs
- * are those of its live part.
+ * What a trade keeps about settling in parts. Once it has a {@link Progress}, its row's hash and
+ * legs are those of its live part.
  *
  * @param own its offer, once that has left; likewise {@code theirs}
  * @param link as {@link PartKey#linkOf}, with its own offer
@@ -22,11 +22,11 @@ public record Division(
   /** The whole trade, and what has settled before its live part. */
   public record Progress(long quantity, long cashUnits, Match.Parts done) {
     /** That of its live part, from 0. */
- public int number() {
- return done.settled().size();
- }
+    public int number() {
+      return done.settled().size();
+    }
 
- public long remainingIn(Tree tree) {
+    public long remainingIn(Tree tree) {
       return (tree == Tree.CASH ? cashUnits : quantity) - done.unitsIn(tree);
     }
 
@@ -44,10 +44,12 @@ public record Division(
 
     /** With one more part settled. That shows such a buyer more of the amount. */
     Progress after(Match.Part part) {
- Match.Parts next = done.and(part);
+      Match.Parts next = done.and(part);
       return new Progress(
           quantity,
-          next.quantity() == quantity ? next.cashUnits() : Math.max(cashUnits, next.cashUnits() + 1),
+          next.quantity() == quantity
+              ? next.cashUnits()
+              : Math.max(cashUnits, next.cashUnits() + 1),
           next);
     }
 
@@ -84,6 +86,9 @@ public record Division(
 
   public static Division read(ByteReader in) {
     return new Division(
-        in.readNullable(PartOffer::read), in.readNullable(PartOffer::read), (int) in.readVarint(), in.readNullable(Progress::read));
+        in.readNullable(PartOffer::read),
+        in.readNullable(PartOffer::read),
+        (int) in.readVarint(),
+        in.readNullable(Progress::read));
   }
 }

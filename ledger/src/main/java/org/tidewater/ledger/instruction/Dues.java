@@ -1,12 +1,12 @@
 package org.tidewater.ledger.instruction;
 
-import org.tidewater.ledger.book.Account;
-import org.tidewater.ledger.book.ResolvedLeg;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
 import java.util.BitSet;
+import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.protocol.value.Direction;
 
 /**
@@ -49,9 +49,9 @@ public final class Dues {
   /** Just before the leg is marked as booked. */
   public void booked(InstructionRow row, Direction direction) {
     if (row.isCounted()) {
- changeLive(row, direction, -1);
- }
- }
+      changeLive(row, direction, -1);
+    }
+  }
 
   /** Just before the instruction is marked as finished. */
   public void finished(InstructionRow row) {
@@ -70,9 +70,9 @@ public final class Dues {
 
   private void recount(InstructionRow row, Runnable change) {
     if (row.isCounted()) {
- change(row, OUT, -1);
- change(row, IN, -1);
- }
+      change(row, OUT, -1);
+      change(row, IN, -1);
+    }
     change.run();
     if (row.isCounted()) {
       change(row, OUT, 1);

@@ -1,7 +1,5 @@
 package org.tidewater.ledger.instruction;
 
-import org.tidewater.ledger.command.Match;
-import org.tidewater.protocol.value.Tree;
 import static java.util.Objects.requireNonNull;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
@@ -16,6 +14,7 @@ import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Revision;
@@ -37,6 +36,7 @@ import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.value.Terms;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**

@@ -16,7 +16,7 @@ public final class Summaries {
   /** How it ends, having booked these legs, if it will book no more. */
   public static Ending ending(InstructionRow row, long expiryMillis) {
     Status status = status(row);
- Status rest = status == Status.PARTLY_SETTLED ? unsettled(row) : null;
+    Status rest = status == Status.PARTLY_SETTLED ? unsettled(row) : null;
     return new Ending(
         row.reference(),
         row.details().stored(),
@@ -26,10 +26,12 @@ public final class Summaries {
         row.instructedDeadlineMillis(),
         status,
         row.isCancelRequested(),
-        status == Status.LOST || rest == Status.LOST ? new AsLost(row.hold().outlastsAnApproval(), row.priority(), false)
+        status == Status.LOST || rest == Status.LOST
+            ? new AsLost(row.hold().outlastsAnApproval(), row.priority(), false)
             : null,
         timeline(row, expiryMillis),
-        match(row, rest), row.takersDate());
+        match(row, rest),
+        row.takersDate());
   }
 
   private static Status status(InstructionRow row) {
@@ -41,7 +43,9 @@ public final class Summaries {
   }
 
   private static Status unsettled(InstructionRow row) {
-    return row.course() == Course.CANCELLING ? Status.CANCELLED : row.predatesLoss() ? Status.LOST : Status.EXPIRED;
+    return row.course() == Course.CANCELLING
+        ? Status.CANCELLED
+        : row.predatesLoss() ? Status.LOST : Status.EXPIRED;
   }
 
   public static Milestones timeline(InstructionRow row, long expiryMillis) {
@@ -56,10 +60,10 @@ public final class Summaries {
   }
 
   public static @Nullable Match match(InstructionRow row) {
- return match(row, null);
- }
+    return match(row, null);
+  }
 
- private static @Nullable Match match(InstructionRow row, @Nullable Status rest) {
+  private static @Nullable Match match(InstructionRow row, @Nullable Status rest) {
     if (!row.isByName()) {
       return null;
     }
@@ -74,11 +78,13 @@ public final class Summaries {
         hasConfirmed && !row.isMatched(),
         row.counterpartyCancels(),
         row.original(),
-        earlier == null ? 0 : earlier.replacedMillis(), progress == null ? null : progress.done().ending(rest));
+        earlier == null ? 0 : earlier.replacedMillis(),
+        progress == null ? null : progress.done().ending(rest));
   }
 
   public static Match.Agreed agreed(InstructionRow row) {
     Division.Progress progress = row.progress();
-    return new Match.Agreed(progress == null ? row.cashUnits() : progress.cashUnits(), row.deadline(), row.jointDate());
+    return new Match.Agreed(
+        progress == null ? row.cashUnits() : progress.cashUnits(), row.deadline(), row.jointDate());
   }
 }

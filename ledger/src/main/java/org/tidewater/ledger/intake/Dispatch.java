@@ -1,6 +1,5 @@
 package org.tidewater.ledger.intake;
 
-import org.tidewater.ledger.partial.Partials;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -26,6 +25,7 @@ import org.tidewater.ledger.liquidity.Allocator;
 import org.tidewater.ledger.operate.Restrictions;
 import org.tidewater.ledger.operate.Roster;
 import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.partial.Partials;
 import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.table.Damage;
@@ -37,7 +37,8 @@ import org.tidewater.protocol.wire.ByteWriter;
 public record Dispatch(
     Context context,
     Book book,
-    Allocator allocator, Partials partials,
+    Allocator allocator,
+    Partials partials,
     Journal journal,
     Restrictions restrictions,
     Roster roster,
@@ -75,7 +76,7 @@ public record Dispatch(
       case Command.RaiseLimit raise -> context.raiseLimit(raise.limit(), raise.value());
       case Command.SetPause change -> allocator.pauses().policies().change(change, book);
       case Command.SetPartials change -> partials.change(change);
- case Command.Shipped pages -> journal.note(pages);
+      case Command.Shipped pages -> journal.note(pages);
       case Command.Amended found -> refusals.note(found);
       case Command.Publish change -> publisher.publish(change);
       case Command.MemoryShare share -> context.memory().takeShare(share);

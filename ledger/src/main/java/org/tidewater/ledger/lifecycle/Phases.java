@@ -1,6 +1,5 @@
 package org.tidewater.ledger.lifecycle;
 
-import org.tidewater.ledger.partial.Partials;
 import static org.tidewater.protocol.value.Direction.OUT;
 
 import org.tidewater.ledger.admission.Pacer;
@@ -22,6 +21,7 @@ import org.tidewater.ledger.liquidity.Claim;
 import org.tidewater.ledger.liquidity.Patience;
 import org.tidewater.ledger.naming.Naming;
 import org.tidewater.ledger.naming.Revocations;
+import org.tidewater.ledger.partial.Partials;
 import org.tidewater.ledger.table.Timers;
 
 /** What an instruction does in each {@link Phase}. */
@@ -37,7 +37,9 @@ public record Phases(
     Days days,
     Rescaling rescaling,
     Naming naming,
-    Revocations revocations, Partials partials, Departures departures) {
+    Revocations revocations,
+    Partials partials,
+    Departures departures) {
   /** Goes from phase to phase until it has to wait. */
   public void advance(InstructionRow row) {
     revocations.placeHolds(row);
@@ -240,7 +242,8 @@ public record Phases(
     if (!waits) {
       return Phase.DUE;
     }
-    timers.set(row, Math.min(Math.min(reviewClaim(row), partials.nextLookMillis(row)), lastMillis(row)));
+    timers.set(
+        row, Math.min(Math.min(reviewClaim(row), partials.nextLookMillis(row)), lastMillis(row)));
     return row.phase();
   }
 

@@ -1,19 +1,12 @@
 package org.tidewater.ledger.liquidity;
 
-import java.util.List;
 import java.util.NavigableMap;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.ResolvedLeg;
-import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.PausePolicy;
-import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.command.Revision;
-import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.section.Section;
 
 /** The operator's choice of pause for each sub-tree. */

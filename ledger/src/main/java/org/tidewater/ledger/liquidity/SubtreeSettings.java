@@ -1,18 +1,18 @@
 package org.tidewater.ledger.liquidity;
 
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.ledger.book.Book;
-import org.tidewater.ledger.command.Field;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Subtree;
-import java.util.TreeMap;
 
 /** An operator's choice for each sub-tree. The nearest one above an account applies. */
 public class SubtreeSettings<V> {

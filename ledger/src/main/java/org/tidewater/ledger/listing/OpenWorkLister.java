@@ -1,6 +1,5 @@
 package org.tidewater.ledger.listing;
 
-import org.tidewater.protocol.value.Direction;
 import static java.util.Objects.requireNonNull;
 
 import java.util.AbstractList;
@@ -36,6 +35,7 @@ import org.tidewater.ledger.view.OpenInstructions.Cursor;
 import org.tidewater.ledger.view.OpenInstructions.Stage;
 import org.tidewater.ledger.view.OpenInstructions.Urgency;
 import org.tidewater.ledger.view.Scan;
+import org.tidewater.protocol.value.Direction;
 
 /**
  * Lists a ledger's open instructions for those who may see it. Each page takes one pass over them,
@@ -99,7 +99,9 @@ public final class OpenWorkLister {
     Predicate<InstructionRow> isRevoked = naming.frozenIsRevoked();
     FreeBalances balances = book.frozenFreeBalances();
     Predicate<InstructionRow> isCovered =
-        row -> balances.covers(requireNonNull(row.order().gives()).totalling(row.units(Direction.OUT)));
+        row ->
+            balances.covers(
+                requireNonNull(row.order().gives()).totalling(row.units(Direction.OUT)));
     return () -> {
       List<Listed> listed = new ArrayList<>();
       Tally counts = new Tally();

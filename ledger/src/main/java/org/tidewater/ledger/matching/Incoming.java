@@ -261,7 +261,10 @@ final class Incoming implements Counterparties.Listener {
     }
   }
 
-  /** All but a cancel or a split come from a ledger that has restarted, and may have forgotten the match. */
+  /**
+   * All but a cancel or a split come from a ledger that has restarted, and may have forgotten the
+   * match.
+   */
   private void whileMatched(Listing own, Note note) {
     switch (note) {
       case Note.Cancel _ -> counterpartyCancels(own);

@@ -1,6 +1,7 @@
 package org.tidewater.ledger.matching;
 
 import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.MatchTerms;

@@ -413,8 +413,8 @@ public final class Matching {
     boolean withdraws = own.state() == State.OPEN && own.isOffered();
     boolean hasHeir = own.state() == State.OPEN && own.taker() != 0;
     outgoing.drop(own, Owed.OFFER);
- outgoing.drop(own, Owed.SPLIT);
- if (withdraws || own.firstOwed() != null) {
+    outgoing.drop(own, Owed.SPLIT);
+    if (withdraws || own.firstOwed() != null) {
       listings.change(own, State.CLOSED, own.hash());
     } else {
       listings.remove(own);

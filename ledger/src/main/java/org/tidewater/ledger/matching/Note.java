@@ -1,9 +1,9 @@
 package org.tidewater.ledger.matching;
 
-import org.tidewater.ledger.seal.PartOffer;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.seal.Mark;
+import org.tidewater.ledger.seal.PartOffer;
 import org.tidewater.protocol.value.CurrencyScales;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Dialect;

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.matching;
 
-import org.tidewater.protocol.value.Dialect;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.IntPredicate;
@@ -14,6 +13,7 @@ import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.HashLock;
 
 /**
@@ -39,8 +39,12 @@ final class Outgoing {
   private final IntPredicate mustWait;
 
   Outgoing(
-      Context context, Counterparties counterparties, Listings listings, Principals principals, IntPredicate mustWait) {
- this.principals = principals;
+      Context context,
+      Counterparties counterparties,
+      Listings listings,
+      Principals principals,
+      IntPredicate mustWait) {
+    this.principals = principals;
     this.context = context;
     this.mustWait = mustWait;
     this.owing = new NoteQueue(listings);
@@ -58,7 +62,7 @@ final class Outgoing {
   void repeat(Listing own, Owed note) {
     owe(own, note);
     repeatAfterMatch(own);
- }
+  }
 
   void repeatAfterMatch(Listing own) {
     if (own.state() != State.MATCHED) {

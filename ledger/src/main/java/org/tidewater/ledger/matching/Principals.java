@@ -1,10 +1,10 @@
 package org.tidewater.ledger.matching;
 
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.seal.PartOffer;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.seal.Mark;
+import org.tidewater.ledger.seal.PartOffer;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.protocol.value.HashLock;
 

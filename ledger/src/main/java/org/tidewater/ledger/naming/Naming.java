@@ -1,9 +1,5 @@
 package org.tidewater.ledger.naming;
 
-import org.tidewater.protocol.value.Dialect;
-import org.tidewater.protocol.value.Leg;
-import org.tidewater.ledger.seal.PartKey;
-import org.tidewater.ledger.seal.PartOffer;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -41,12 +37,16 @@ import org.tidewater.ledger.oversight.Oversight;
 import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.seal.Mark;
+import org.tidewater.ledger.seal.PartKey;
+import org.tidewater.ledger.seal.PartOffer;
 import org.tidewater.ledger.seal.Seals;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Timers;
+import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.SettlementDate;
@@ -400,10 +400,15 @@ public final class Naming implements Principals {
     return other.isLive() && other.level() >= Dialect.THIRD_LEVEL;
   }
 
-  /** Binds a matched instruction to go on in parts of at least this size, if the other side will. */
+  /**
+   * Binds a matched instruction to go on in parts of at least this size, if the other side will.
+   */
   public void offerParts(InstructionRow row, Leg least) {
     int link = PartKey.linkOf(matching.ticketOf(row.slot()));
-    Mark mark = context.seals().hide(markOf(row.client(), row.reference(), row.ownSecret()), PartKey.veil(link));
+    Mark mark =
+        context
+            .seals()
+            .hide(markOf(row.client(), row.reference(), row.ownSecret()), PartKey.veil(link));
     PartKey key = PartKey.of(row.ownSecret(), context.hasher());
     row.divide(row.division().offering(new PartOffer(least, key, mark.reference()), link));
     matching.split(row.slot());

@@ -1,12 +1,12 @@
 package org.tidewater.ledger.partial;
 
+import java.util.Map;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
-import java.util.Map;
 import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.liquidity.SubtreeSettings;
+import org.tidewater.ledger.section.Section;
 
 /**
  * The sub-trees whose trades may settle in parts. With thin cash that settles far more value. It is

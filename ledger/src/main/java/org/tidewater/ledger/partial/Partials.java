@@ -1,43 +1,44 @@
 package org.tidewater.ledger.partial;
 
-import org.tidewater.ledger.book.Account;
-import org.tidewater.ledger.liquidity.Allocator;
-import org.tidewater.protocol.value.Amount;
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.ledger.attempt.Attempts;
-import org.tidewater.ledger.book.Book;
-import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.context.Context;
-import org.tidewater.protocol.value.Direction;
-import org.tidewater.ledger.instruction.Division;
-import org.tidewater.ledger.instruction.Dues;
-import org.tidewater.ledger.instruction.InstructionRow;
-import org.tidewater.ledger.instruction.InstructionTable;
-import org.tidewater.ledger.instruction.InstructionTimers;
-import org.tidewater.protocol.value.Kind;
-import org.tidewater.protocol.value.Leg;
-import java.util.List;
-import org.tidewater.ledger.command.Match;
-import org.tidewater.ledger.naming.Naming;
-import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.seal.PartOffer;
-import org.tidewater.ledger.funding.Readiness;
-import org.tidewater.ledger.command.Result;
-import org.tidewater.protocol.value.Secret;
-import org.tidewater.ledger.section.Section;
-import org.tidewater.ledger.command.Settlement;
-import org.tidewater.ledger.admission.StartGate;
-import org.tidewater.ledger.context.Sweep;
-import org.tidewater.ledger.table.Timers;
-import org.tidewater.protocol.value.Tree;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
-import org.tidewater.ledger.instruction.Division.Progress;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.admission.StartGate;
 import org.tidewater.ledger.agreement.AgreementRow.Pairing;
+import org.tidewater.ledger.attempt.Attempts;
+import org.tidewater.ledger.book.Account;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Match;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.Sweep;
+import org.tidewater.ledger.funding.Readiness;
+import org.tidewater.ledger.instruction.Division;
+import org.tidewater.ledger.instruction.Division.Progress;
+import org.tidewater.ledger.instruction.Dues;
+import org.tidewater.ledger.instruction.InstructionRow;
+import org.tidewater.ledger.instruction.InstructionTable;
+import org.tidewater.ledger.instruction.InstructionTimers;
+import org.tidewater.ledger.liquidity.Allocator;
 import org.tidewater.ledger.liquidity.Claim;
+import org.tidewater.ledger.naming.Naming;
+import org.tidewater.ledger.seal.PartOffer;
+import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.table.Timers;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tree;
 
 /**
  * Lets a matched trade that stays short go on as up to 16 ordinary trades, one after another. Each
@@ -66,13 +67,23 @@ public final class Partials {
   private final Sweep sweep;
   private final PartialPolicies policies = new PartialPolicies();
 
-  /** Instructions up to this number are from 0.5.0, which did not keep whether they refused parts. */
+  /**
+   * Instructions up to this number are from 0.5.0, which did not keep whether they refused parts.
+   */
   private long lastOldNumber;
 
   public Partials(
-      Context context, Book book, InstructionTable table, InstructionTimers timers, Dues dues,
-      Attempts<InstructionRow> attempts, Allocator allocator, Readiness readiness, StartGate gate,
-      Naming naming, Sweep sweep) {
+      Context context,
+      Book book,
+      InstructionTable table,
+      InstructionTimers timers,
+      Dues dues,
+      Attempts<InstructionRow> attempts,
+      Allocator allocator,
+      Readiness readiness,
+      StartGate gate,
+      Naming naming,
+      Sweep sweep) {
     this.context = context;
     this.book = book;
     this.table = table;
@@ -133,13 +144,16 @@ public final class Partials {
       return dueMillis;
     }
     long spanMillis = Math.min(nowMillis - dueMillis, row.deadline().epochMillis() - nowMillis);
-    return nowMillis + Math.clamp(spanMillis / LOOKS_A_WAIT, SOONEST_LOOK_MILLIS, LATEST_LOOK_MILLIS);
+    return nowMillis
+        + Math.clamp(spanMillis / LOOKS_A_WAIT, SOONEST_LOOK_MILLIS, LATEST_LOOK_MILLIS);
   }
 
   /** From when it would offer parts, because it has been asked or has stayed short. */
   private long dueMillis(InstructionRow row) {
     // The last answer of a match wakes nobody, so one that awaits it keeps the time too.
-    if (policies.isEmpty() || (row.pairing() != Pairing.MATCHED && row.pairing() != Pairing.PAIRED) || row.division().own() != null) {
+    if (policies.isEmpty()
+        || (row.pairing() != Pairing.MATCHED && row.pairing() != Pairing.PAIRED)
+        || row.division().own() != null) {
       return Timers.NEVER;
     }
     boolean isAsked = row.division().theirs() != null;
@@ -150,7 +164,10 @@ public final class Partials {
   }
 
   private boolean maySplit(InstructionRow row) {
-    if (row.kind() != Kind.TRADE || row.number() <= lastOldNumber || !isOn(row, OUT) || !isOn(row, IN)) {
+    if (row.kind() != Kind.TRADE
+        || row.number() <= lastOldNumber
+        || !isOn(row, OUT)
+        || !isOn(row, IN)) {
       return false;
     }
     Order.Settle order = row.order();
@@ -168,12 +185,14 @@ public final class Partials {
   /** No part may round to no cash. */
   private static Leg leastPartOf(InstructionRow row) {
     long worthACent = Math.ceilDiv(row.units(row.securities()), row.cashUnits());
-    return new Leg(row.asset(row.securities()), new Amount(Math.max(row.order().leastPart(), worthACent)));
+    return new Leg(
+        row.asset(row.securities()), new Amount(Math.max(row.order().leastPart(), worthACent)));
   }
 
   /** One that is in a pause says nothing, or its note would point to the credit that funded it. */
   private boolean mayOfferNow(InstructionRow row) {
-    return row.pairing() == Pairing.MATCHED && !row.isBlocked()
+    return row.pairing() == Pairing.MATCHED
+        && !row.isBlocked()
         && row.claim() != Claim.PAUSED
         && naming.mayOfferParts(row)
         && (row.securities() == OUT || couldFinishPaying(row));
@@ -196,7 +215,9 @@ public final class Partials {
     return own == 0 || theirs == 0 ? 0 : Math.max(own, theirs);
   }
 
-  /** 0 if it is no part of this trade. It may be in decimals that this ledger has yet to hear of. */
+  /**
+   * 0 if it is no part of this trade. It may be in decimals that this ledger has yet to hear of.
+   */
   private static long unitsOf(@Nullable PartOffer offer, InstructionRow row) {
     if (offer == null) {
       return 0;
@@ -219,7 +240,8 @@ public final class Partials {
   }
 
   private static Progress startOf(InstructionRow row, long step) {
-    return new Progress(row.units(row.securities()), row.cashUnits(), new Match.Parts(step, List.of(), null));
+    return new Progress(
+        row.units(row.securities()), row.cashUnits(), new Match.Parts(step, List.of(), null));
   }
 
   /** For one that {@link InstructionRow#awaitsNextPart}. */
@@ -255,7 +277,9 @@ public final class Partials {
     }
   }
 
-  /** Its next part had settled with these legs in books that were lost, whatever it knew of that. */
+  /**
+   * Its next part had settled with these legs in books that were lost, whatever it knew of that.
+   */
   public void found(InstructionRow row, List<Settlement> legs) {
     long quantity = unitsIn(Tree.SECURITIES, legs, row.units(row.securities()));
     long cashUnits = unitsIn(Tree.CASH, legs, row.cashUnits());
@@ -280,6 +304,9 @@ public final class Partials {
   public List<Section> sections() {
     return List.of(
         policies.section(),
-        Section.flat("old-instructions", out -> out.writeLong(lastOldNumber), in -> lastOldNumber = in.readLong()));
+        Section.flat(
+            "old-instructions",
+            out -> out.writeLong(lastOldNumber),
+            in -> lastOldNumber = in.readLong()));
   }
 }

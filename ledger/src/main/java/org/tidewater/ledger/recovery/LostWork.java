@@ -1,12 +1,11 @@
 package org.tidewater.ledger.recovery;
 
-import java.util.Map;
-import java.util.Optional;
-import org.tidewater.ledger.partial.Partials;
-import java.util.TreeMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,6 +30,7 @@ import org.tidewater.ledger.instruction.Phase;
 import org.tidewater.ledger.lifecycle.OldWork;
 import org.tidewater.ledger.naming.Naming;
 import org.tidewater.ledger.oversight.Oversight;
+import org.tidewater.ledger.partial.Partials;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.suspense.SuspenseEntry;
@@ -65,7 +65,7 @@ public final class LostWork implements OldWork {
   private final Days days;
   private final Naming naming;
   private final Partials partials;
- private final Oversight oversight;
+  private final Oversight oversight;
   private final Traces traces;
   private final Driver driver;
 
@@ -86,7 +86,9 @@ public final class LostWork implements OldWork {
       InstructionTimers timers,
       Attempts<InstructionRow> attempts,
       Days days,
-      Naming naming, Partials partials, Oversight oversight,
+      Naming naming,
+      Partials partials,
+      Oversight oversight,
       Traces traces,
       Driver driver) {
     this.context = context;
@@ -98,7 +100,7 @@ public final class LostWork implements OldWork {
     this.attempts = attempts;
     this.days = days;
     this.naming = naming;
- this.partials = partials;
+    this.partials = partials;
     this.oversight = oversight;
     this.traces = traces;
     this.driver = driver;
@@ -152,13 +154,14 @@ public final class LostWork implements OldWork {
   @Override
   public void add(InstructionRow row) {
     open.add(table.enrol(row));
- Optional.ofNullable(traces.offerOfNextPart(row)).ifPresent(offer -> byNextPart.put(offer, row.number()));
+    Optional.ofNullable(traces.offerOfNextPart(row))
+        .ifPresent(offer -> byNextPart.put(offer, row.number()));
   }
 
   @Override
   public void remove(InstructionRow row) {
     open.remove(row.number());
- Optional.ofNullable(traces.offerOfNextPart(row)).ifPresent(byNextPart::remove);
+    Optional.ofNullable(traces.offerOfNextPart(row)).ifPresent(byNextPart::remove);
   }
 
   /** A rebuild has dropped every record, and will begin anew with each counterparty. */
@@ -191,7 +194,8 @@ public final class LostWork implements OldWork {
     Stream.of(true, false)
         .flatMap(holdsSecret -> table.players(hash, holdsSecret).stream())
         .filter(InstructionRow::predatesLoss)
-        .toList().forEach(driver::advance);
+        .toList()
+        .forEach(driver::advance);
     Optional.ofNullable(byNextPart.get(hash)).map(table::get).ifPresent(driver::advance);
   }
 
@@ -237,7 +241,7 @@ public final class LostWork implements OldWork {
     Traces.Trace trace = traces.seek(old);
     if (trace instanceof Traces.Legs found && found.isItsOwn() && found.isWhole()) {
       book(row, found);
- return !row.lacksALeg() || resolve(row);
+      return !row.lacksALeg() || resolve(row);
     }
     row.setAwaitsClaim(
         switch (trace) {
@@ -287,10 +291,10 @@ public final class LostWork implements OldWork {
       }
     }
     if (row.awaitsNextPart()) {
- partials.goOn(row);
- }
- add(row);
- context.later(() -> offer(found.hash()));
+      partials.goOn(row);
+    }
+    add(row);
+    context.later(() -> offer(found.hash()));
   }
 
   private static Split accountsOf(ResolvedLeg stake) {

@@ -1,7 +1,5 @@
 package org.tidewater.ledger.recovery;
 
-import org.tidewater.ledger.instruction.Division;
-import org.tidewater.protocol.value.Tree;
 import static java.util.Objects.requireNonNull;
 
 import java.util.EnumMap;
@@ -16,6 +14,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.instruction.Division;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.protocol.value.Cutoff;
@@ -25,6 +24,7 @@ import org.tidewater.protocol.value.Hasher;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tree;
 
 /**
  * What is known of an instruction from before a loss, whether the books have it open or its desk
@@ -43,13 +43,13 @@ record OldRequest(
     @Nullable Secret own,
     @Nullable HashLock hash,
     Map<Direction, Leg> lacking,
-    @Nullable Cutoff lastCutoff, int part) {
+    @Nullable Cutoff lastCutoff,
+    int part) {
   /** It may yet have gone on in parts that these books know nothing of. */
   private static final int WHOLE = -1;
 
   /** It knows the hash and the legs of its live part. */
   private static final int KNOWN_PART = -2;
-
 
   /** The part that this row must seek by its mark, if there is one. */
   static int partOf(InstructionRow row) {
@@ -74,7 +74,8 @@ record OldRequest(
         row.isByName() ? row.ownSecret() : null,
         (row.isByName() && !row.isMatched()) || partOf(row) >= 0 ? null : row.hash(),
         lacking,
-        row.isDecoy() ? null : row.lastCutoff(), partOf(row));
+        row.isDecoy() ? null : row.lastCutoff(),
+        partOf(row));
   }
 
   static OldRequest of(Command.Instruct request, Order.Settle order, Hasher hasher) {
@@ -94,11 +95,15 @@ record OldRequest(
         request.reference(),
         order,
         hash == null ? requireNonNull(own) : null,
-        hash, lacking, null, WHOLE);
+        hash,
+        lacking,
+        null,
+        WHOLE);
   }
 
   boolean isBlock() {
-    return Stream.of(order.securities(), order.cash()).anyMatch(leg -> leg != null && leg.allocations().size() > 1);
+    return Stream.of(order.securities(), order.cash())
+        .anyMatch(leg -> leg != null && leg.allocations().size() > 1);
   }
 
   boolean isPart() {
@@ -137,7 +142,8 @@ record OldRequest(
     if (leg != null && isPart()) {
       return settled.kind() == Kind.TRADE
           && leg.asset().equals(settled.leg().asset())
-          && (leg.tree() == Tree.CASH || fits(settled.leg().amount().units(), leg.amount().units()));
+          && (leg.tree() == Tree.CASH
+              || fits(settled.leg().amount().units(), leg.amount().units()));
     }
     return leg != null
         && settled.kind() == order.kind()

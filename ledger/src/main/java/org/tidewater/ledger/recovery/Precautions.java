@@ -1,10 +1,10 @@
 package org.tidewater.ledger.recovery;
 
-import org.tidewater.ledger.partial.Partials;
 import org.tidewater.ledger.access.Credentials;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.liquidity.Allocator;
+import org.tidewater.ledger.partial.Partials;
 import org.tidewater.ledger.view.Loss;
 
 /**
@@ -19,15 +19,16 @@ public final class Precautions {
   private final Credentials credentials;
   private final Allocator allocator;
   private final Partials partials;
- private final LostWork lostWork;
+  private final LostWork lostWork;
 
   public Precautions(
       Context context,
       Archive archive,
       Credentials credentials,
       Allocator allocator,
-      Partials partials, LostWork lostWork) {
- this.partials = partials;
+      Partials partials,
+      LostWork lostWork) {
+    this.partials = partials;
     this.context = context;
     this.archive = archive;
     this.credentials = credentials;
@@ -40,7 +41,7 @@ public final class Precautions {
     context.beginEpoch(loss);
     lostWork.noteLoss();
     allocator.pauses().policies().forgetAll();
- partials.policies().forgetAll();
+    partials.policies().forgetAll();
     credentials.revokeAllAfterRestore();
     archive.resumeFromBackup();
   }

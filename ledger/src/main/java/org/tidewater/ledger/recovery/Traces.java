@@ -1,17 +1,16 @@
 package org.tidewater.ledger.recovery;
 
-import java.util.stream.IntStream;
-import org.tidewater.ledger.seal.PartKey;
-import org.tidewater.ledger.command.PartRule;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.PartRule;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.context.Context;
@@ -21,6 +20,7 @@ import org.tidewater.ledger.naming.Naming;
 import org.tidewater.ledger.rebuild.Searches;
 import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.ledger.seal.Mark;
+import org.tidewater.ledger.seal.PartKey;
 import org.tidewater.ledger.suspense.Suspense;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.Message.Seek.Knows;
@@ -47,9 +47,10 @@ public record Traces(
    *
    * @param isWhole false if one is missing, which may be in a parent's suspense
    * @param isItsOwn false if another instruction may have had its ticket or its guess
- * @param isPart whether they are those of a part, which was found by its mark
- */
- record Legs(HashLock hash, List<Settlement> legs, boolean isWhole, boolean isItsOwn, boolean isPart)
+   * @param isPart whether they are those of a part, which was found by its mark
+   */
+  record Legs(
+      HashLock hash, List<Settlement> legs, boolean isWhole, boolean isItsOwn, boolean isPart)
       implements Trace {}
 
   /** Its reference has settled with other terms. */
@@ -119,7 +120,9 @@ public record Traces(
     if (part == null) {
       return null;
     }
-    return suspense.marks().withVersionOf(Mark.of(offerOf(part), 0))
+    return suspense
+        .marks()
+        .withVersionOf(Mark.of(offerOf(part), 0))
         .map(hash -> under(hash, part, true))
         .filter(Objects::nonNull)
         .map(found -> part.isBlock() ? new OtherVersion(found.hash()) : found)
@@ -217,18 +220,28 @@ public record Traces(
   }
 
   HashLock offerOf(OldRequest old) {
-    return old.isPart() ? offerOfPart(old, old.part()) : context.hasher().hash(Mark.stem(requireNonNull(old.own())));
+    return old.isPart()
+        ? offerOfPart(old, old.part())
+        : context.hasher().hash(Mark.stem(requireNonNull(old.own())));
   }
 
   private HashLock offerOfPart(OldRequest old, int part) {
-    return PartKey.offerOf(requireNonNull(old.own()), old.order().holdsSecret(), part, context.hasher());
+    return PartKey.offerOf(
+        requireNonNull(old.own()), old.order().holdsSecret(), part, context.hasher());
   }
 
   /** The offer under which a row seeks a part, or would. Null if it seeks none that way. */
   @Nullable HashLock offerOfNextPart(InstructionRow row) {
-    boolean seeksOne = row.isByName() && row.kind() == Kind.TRADE && !(row.isInParts() && row.division().isAgreed());
+    boolean seeksOne =
+        row.isByName()
+            && row.kind() == Kind.TRADE
+            && !(row.isInParts() && row.division().isAgreed());
     return seeksOne
-        ? PartKey.offerOf(row.ownSecret(), row.holdsSecret(), Math.max(0, OldRequest.partOf(row)), context.hasher())
+        ? PartKey.offerOf(
+            row.ownSecret(),
+            row.holdsSecret(),
+            Math.max(0, OldRequest.partOf(row)),
+            context.hasher())
         : null;
   }
 
@@ -239,11 +252,14 @@ public record Traces(
       return seeksOfWhole(old, half);
     }
     Stream<Message.Seek> ofPart = seeks(part, offerOf(part), _ -> Knows.OFFER);
-    return (old.isPart() || half != null ? ofPart : Stream.concat(seeksOfWhole(old, null).stream(), ofPart)).toList();
+    return (old.isPart() || half != null
+            ? ofPart
+            : Stream.concat(seeksOfWhole(old, null).stream(), ofPart))
+        .toList();
   }
 
   /** One by name that has no match may have settled by its guess, or through its offer. */
- private List<Message.Seek> seeksOfWhole(OldRequest old, @Nullable Legs half) {
+  private List<Message.Seek> seeksOfWhole(OldRequest old, @Nullable Legs half) {
     if (old.hash() != null) {
       return seeks(old, old.hash(), _ -> Knows.HASH_AND_AMOUNT).toList();
     }

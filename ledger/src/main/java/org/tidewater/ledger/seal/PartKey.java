@@ -6,11 +6,12 @@ import org.tidewater.protocol.value.Secret;
 
 /**
  * What one side of a trade in parts gives the other, so that both can work out each part's secret.
- * That has the same {@link Mark}s as a whole trade's would, but with another offer for each part. So
- * a rebuilt ledger finds each part from its own request alone, through any release's SEEK.
+ * That has the same {@link Mark}s as a whole trade's would, but with another offer for each part.
+ * So a rebuilt ledger finds each part from its own request alone, through any release's SEEK.
  *
  * <p>An issuer's stem ends in a badge and in a few bits of its ticket, which link its parts. The
- * other 88 bits of the stem and the taker's version are new in each, so no hop can foresee a secret.
+ * other 88 bits of the stem and the taker's version are new in each, so no hop can foresee a
+ * secret.
  */
 public record PartKey(long high, long low) {
   private static final byte OF_PARTS = 20;
@@ -48,7 +49,9 @@ public record PartKey(long high, long low) {
     return (secret.word1() & ~FRESH & ~LINK) == BADGE;
   }
 
-  /** What stands for the ticket when a reference is {@linkplain Seals#hide hidden} in every part. */
+  /**
+   * What stands for the ticket when a reference is {@linkplain Seals#hide hidden} in every part.
+   */
   public static HashLock veil(int link) {
     return new HashLock(link, BADGE, 0, 0);
   }

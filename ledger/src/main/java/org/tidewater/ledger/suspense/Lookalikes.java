@@ -1,13 +1,13 @@
 package org.tidewater.ledger.suspense;
 
-import org.tidewater.protocol.value.Amount;
-import java.util.NavigableMap;
-import org.tidewater.ledger.seal.PartKey;
-import org.tidewater.ledger.command.PartRule;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.tidewater.ledger.command.PartRule;
 import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.seal.PartKey;
+import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
@@ -18,7 +18,9 @@ final class Lookalikes {
   private record Look(Direction direction, Leg leg) {}
 
   private static final Comparator<Look> ORDER =
-      Comparator.comparing(Look::direction).thenComparing(look -> look.leg().asset()).thenComparingLong(look -> look.leg().amount().units());
+      Comparator.comparing(Look::direction)
+          .thenComparing(look -> look.leg().asset())
+          .thenComparingLong(look -> look.leg().amount().units());
 
   private final Map<Look, Integer> counts = new TreeMap<>(ORDER);
 
@@ -41,7 +43,8 @@ final class Lookalikes {
 
   boolean has(Direction direction, Leg securities) {
     Look whole = new Look(direction, securities);
-    Leg least = new Leg(securities.asset(), new Amount(PartRule.leastOf(securities.amount().units())));
+    Leg least =
+        new Leg(securities.asset(), new Amount(PartRule.leastOf(securities.amount().units())));
     return counts.containsKey(whole) || !parts.subMap(new Look(direction, least), whole).isEmpty();
   }
 }

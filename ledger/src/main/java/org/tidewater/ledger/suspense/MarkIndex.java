@@ -1,6 +1,5 @@
 package org.tidewater.ledger.suspense;
 
-import org.tidewater.ledger.seal.PartKey;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -10,6 +9,7 @@ import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.ledger.seal.Mark;
+import org.tidewater.ledger.seal.PartKey;
 import org.tidewater.protocol.value.HashLock;
 
 /**

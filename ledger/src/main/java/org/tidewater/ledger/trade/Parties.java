@@ -1,7 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.partial.PartialPolicies;
-import org.tidewater.ledger.partial.Partials;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -68,6 +66,8 @@ import org.tidewater.ledger.operate.Restrictions;
 import org.tidewater.ledger.operate.Roster;
 import org.tidewater.ledger.oversight.Oversight;
 import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.partial.PartialPolicies;
+import org.tidewater.ledger.partial.Partials;
 import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.recovery.Claims;
@@ -205,12 +205,25 @@ public final class Parties {
             parents,
             new Proofs(counterparties, context.levels()));
     Attempts<InstructionRow> attempts = sponsorship.attempts();
-    partials = new Partials(context, book, table, timers, dues, attempts, allocator, readiness, gate, naming, sweeps.newSweep());
+    partials =
+        new Partials(
+            context,
+            book,
+            table,
+            timers,
+            dues,
+            attempts,
+            allocator,
+            readiness,
+            gate,
+            naming,
+            sweeps.newSweep());
     Traces traces =
         new Traces(context, archive, table, naming, rebuild.suspense(), rebuild.searches());
     lostWork =
         new LostWork(
-            context, book, archive, rebuild, table, timers, attempts, days, naming, partials, oversight, traces, driver);
+            context, book, archive, rebuild, table, timers, attempts, days, naming, partials,
+            oversight, traces, driver);
     precautions = new Precautions(context, archive, credentials, allocator, partials, lostWork);
     arrivals =
         new Arrivals(
@@ -245,7 +258,9 @@ public final class Parties {
             days,
             rescaling,
             naming,
-            revocations, partials, departures);
+            revocations,
+            partials,
+            departures);
     advance = driver::advance;
     Changes changes =
         new Changes(context, timers, footprint, allocator, readiness, naming, revocations, driver);
@@ -293,7 +308,8 @@ public final class Parties {
         new Dispatch(
             context,
             book,
-            allocator, partials,
+            allocator,
+            partials,
             journal,
             restrictions,
             roster,
@@ -410,10 +426,10 @@ public final class Parties {
   }
 
   public PartialPolicies partialPolicies() {
- return partials.policies();
- }
+    return partials.policies();
+  }
 
- public OpenWorkLister openWork() {
+  public OpenWorkLister openWork() {
     return openWork;
   }
 
@@ -480,7 +496,7 @@ public final class Parties {
     if (sweeps.isAnyUnderWay()) {
       wakeups.runTimers();
       rescaling.runTimers();
- partials.runTimers();
+      partials.runTimers();
     }
     revocations.runTimers();
     gate.runCrowds();
@@ -518,7 +534,7 @@ public final class Parties {
     sections.addAll(naming.sections());
     sections.add(guesses.section());
     sections.add(heardDates.section());
- sections.addAll(partials.sections());
+    sections.addAll(partials.sections());
     return sections;
   }
 

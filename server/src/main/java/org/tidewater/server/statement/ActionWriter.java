@@ -1,11 +1,11 @@
 package org.tidewater.server.statement;
 
-import java.util.Arrays;
-import java.util.List;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -51,27 +51,34 @@ public final class ActionWriter {
   }
 
   /** The last column is there only if it has something, for programs that know the first twelve. */
-  public static void writeFailsCsv(Consumer<Consumer<SettlementFail>> source, OutputStream bytes) throws IOException {
+  public static void writeFailsCsv(Consumer<Consumer<SettlementFail>> source, OutputStream bytes)
+      throws IOException {
     List<String> titles =
-        List.of("date,client,reference,settlement_date,own,cause,side,isin,quantity,currency,amount,counterparty,settled_quantity".split(",", -1));
+        List.of(
+            "date,client,reference,settlement_date,own,cause,side,isin,quantity,currency,amount,counterparty,settled_quantity"
+                .split(",", -1));
     boolean[] hasParts = {false};
     source.accept(row -> hasParts[0] |= row.settledQuantity() != null);
     int columns = titles.size() - (hasParts[0] ? 0 : 1);
     CsvWriter out = CsvWriter.builder().build(bytes);
     out.writeRecord(titles.subList(0, columns));
-    source.accept(row -> out.writeRecord(Arrays.asList(
-            row.date(),
-            row.client(),
-            Cells.text(row.reference()),
-            row.settlementDate(),
-            String.valueOf(row.own()),
-            Json.name(row.cause()),
-            Json.name(row.side()),
-            row.isin(),
-            row.quantity(),
-            row.currency(),
-            row.amount(),
-            Cells.text(row.counterparty()), row.settledQuantity()).subList(0, columns)));
+    source.accept(row ->
+        out.writeRecord(
+            Arrays.asList(
+                    row.date(),
+                    row.client(),
+                    Cells.text(row.reference()),
+                    row.settlementDate(),
+                    String.valueOf(row.own()),
+                    Json.name(row.cause()),
+                    Json.name(row.side()),
+                    row.isin(),
+                    row.quantity(),
+                    row.currency(),
+                    row.amount(),
+                    Cells.text(row.counterparty()),
+                    row.settledQuantity())
+                .subList(0, columns)));
     out.flush();
   }
 

@@ -1,13 +1,14 @@
 package org.tidewater.server.translate;
 
-import org.tidewater.api.text.Decimals;
 import static java.util.Objects.requireNonNull;
+
 import java.time.Instant;
 import java.time.LocalDate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.BusinessDay;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.SettlementFail;
+import org.tidewater.api.text.Decimals;
 import org.tidewater.ledger.command.FailCause;
 import org.tidewater.ledger.command.Schedule;
 import org.tidewater.ledger.fail.Fail;
@@ -29,7 +30,10 @@ public final class FailViews {
         MatchViews.units(fail.securities()),
         MatchViews.code(fail.cash()),
         MatchViews.units(fail.cash()),
-        fail.counterparty(), fail.settledUnits() == 0 ? null : Decimals.format(requireNonNull(fail.securities()).asset(), fail.settledUnits()));
+        fail.counterparty(),
+        fail.settledUnits() == 0
+            ? null
+            : Decimals.format(requireNonNull(fail.securities()).asset(), fail.settledUnits()));
   }
 
   static @Nullable BusinessDay businessDay(@Nullable Schedule schedule) {

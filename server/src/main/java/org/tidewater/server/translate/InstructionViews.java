@@ -1,7 +1,7 @@
 package org.tidewater.server.translate;
 
-import org.tidewater.ledger.command.PartRule;
 import static java.util.Objects.requireNonNull;
+
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +29,7 @@ import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartList;
+import org.tidewater.ledger.command.PartRule;
 import org.tidewater.ledger.command.Remarks;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
@@ -65,7 +66,8 @@ public final class InstructionViews {
         finished.reference().value(),
         status(finished.status()),
         Instant.ofEpochMilli(finished.finishedMillis()),
-        MatchViews.matching(finished.match(), finished.status()), PartViews.of(finished.divided(), finished.match()));
+        MatchViews.matching(finished.match(), finished.status()),
+        PartViews.of(finished.divided(), finished.match()));
   }
 
   /** For an instruction that is open, or for a viewer who may read this client's events. */
@@ -117,7 +119,8 @@ public final class InstructionViews {
         order instanceof Order.Settle settle
             ? Description.ofLine(settle.remarks().description())
             : null,
-        order instanceof Order.Settle settle ? pool(reference, settle) : null, PartViews.of(instruction));
+        order instanceof Order.Settle settle ? pool(reference, settle) : null,
+        PartViews.of(instruction));
   }
 
   private static @Nullable Pool pool(String reference, Order.Settle order) {
@@ -235,7 +238,7 @@ public final class InstructionViews {
       case CANCELLED -> InstructionStatus.CANCELLED;
       case IRREGULAR -> InstructionStatus.IRREGULAR;
       case LOST -> InstructionStatus.LOST;
- case PARTLY_SETTLED -> InstructionStatus.PARTLY_SETTLED;
+      case PARTLY_SETTLED -> InstructionStatus.PARTLY_SETTLED;
     };
   }
 

@@ -1,6 +1,5 @@
 package org.tidewater.server.translate;
 
-import org.tidewater.ledger.command.PartRule;
 import static java.util.Objects.requireNonNull;
 
 import java.time.DateTimeException;
@@ -30,6 +29,7 @@ import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartList;
+import org.tidewater.ledger.command.PartRule;
 import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Remarks;
@@ -135,7 +135,9 @@ public final class Orders {
             .ending(until)
             .deferred(date, Objects.requireNonNullElse(request.hold(), false))
             .named(names);
-    return splitting(request.accruedInterest() == null ? order : accruing(order, request.accruedInterest()), request);
+    return splitting(
+        request.accruedInterest() == null ? order : accruing(order, request.accruedInterest()),
+        request);
   }
 
   /** Any instruction may refuse parts, but that is kept only where it could have some. */
@@ -148,17 +150,27 @@ public final class Orders {
     Split cash = order.cash();
     boolean isTradeByName = order.byName() != null && securities != null && cash != null;
     if (request.leastPart() == null) {
-      return isTradeByName ? order.remarked(order.remarks().splitting(new PartRule(null, true))) : order;
+      return isTradeByName
+          ? order.remarked(order.remarks().splitting(new PartRule(null, true)))
+          : order;
     } else if (isWhole) {
       throw Fields.invalid("least_part", "an instruction has either this or whole");
-    } else if (!isTradeByName || securities.allocations().size() > 1 || cash.allocations().size() > 1) {
-      throw Fields.invalid("least_part", "this is only for a trade by name, with one account on each leg");
+    } else if (!isTradeByName
+        || securities.allocations().size() > 1
+        || cash.allocations().size() > 1) {
+      throw Fields.invalid(
+          "least_part", "this is only for a trade by name, with one account on each leg");
     }
     Asset asset = securities.asset();
-    Leg least = Fields.required("least_part", request.leastPart(), text -> new Leg(asset, Decimals.parse(asset, text)));
+    Leg least =
+        Fields.required(
+            "least_part", request.leastPart(), text -> new Leg(asset, Decimals.parse(asset, text)));
     long sixteenth = PartRule.leastOf(securities.units());
     if (least.amount().units() < sixteenth) {
-      throw Fields.invalid("least_part", "a trade has at most 16 parts, so this must be at least " + Decimals.format(asset, sixteenth));
+      throw Fields.invalid(
+          "least_part",
+          "a trade has at most 16 parts, so this must be at least "
+              + Decimals.format(asset, sixteenth));
     }
     return order.remarked(order.remarks().splitting(new PartRule(least, false)));
   }

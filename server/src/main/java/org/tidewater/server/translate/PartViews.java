@@ -1,25 +1,28 @@
 package org.tidewater.server.translate;
 
-import java.util.ArrayList;
-import org.tidewater.protocol.value.Asset;
+import static java.util.Objects.requireNonNull;
+
 import java.time.Instant;
-import org.tidewater.ledger.command.Instruction;
+import java.util.ArrayList;
 import java.util.List;
-import org.tidewater.ledger.command.Match;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.Parts;
+import org.tidewater.api.text.Decimals;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartRule;
 import org.tidewater.ledger.command.Split;
-import static java.util.Objects.requireNonNull;
-import org.tidewater.api.json.Parts;
-import org.tidewater.api.text.Decimals;
+import org.tidewater.protocol.value.Asset;
 
 /** A trade's parts, as the API shows them. */
 final class PartViews {
   private PartViews() {}
 
   static @Nullable Parts of(Instruction instruction) {
-    return instruction.order() instanceof Order.Settle order ? of(order, instruction.match()) : null;
+    return instruction.order() instanceof Order.Settle order
+        ? of(order, instruction.match())
+        : null;
   }
 
   static @Nullable Parts of(Order.@Nullable Settle order, @Nullable Match match) {
@@ -64,6 +67,8 @@ final class PartViews {
   /** A sentence after a space, or nothing if it is not in parts. */
   static String remark(Instruction instruction) {
     Parts parts = of(instruction);
-    return parts == null ? "" : " It goes in parts of " + parts.partQuantity() + ": " + parts.text() + ".";
+    return parts == null
+        ? ""
+        : " It goes in parts of " + parts.partQuantity() + ": " + parts.text() + ".";
   }
 }

@@ -36,7 +36,7 @@ final class WaitingViews {
     }
     long leftMillis = Math.max(0, timeline.expiryMillis() - nowMillis);
     // A part that is decided does not decide the trade, unless it is the last.
- Tree toCome = instruction.hasLaterPart() ? null : standing.legToCome();
+    Tree toCome = instruction.hasLaterPart() ? null : standing.legToCome();
     String text =
         toCome != null
             ? decided(instruction, toCome, nowMillis)
@@ -51,7 +51,10 @@ final class WaitingViews {
         cause(standing.cause()),
         toCome != null
             ? text
-            : text + PartViews.remark(instruction) + FailViews.remark(standing.schedule()) + MatchViews.remarks(instruction),
+            : text
+                + PartViews.remark(instruction)
+                + FailViews.remark(standing.schedule())
+                + MatchViews.remarks(instruction),
         Instant.ofEpochMilli(timeline.expiryMillis()),
         leftMillis,
         toCome == null ? null : toCome == Tree.CASH ? Waiting.Leg.CASH : Waiting.Leg.SECURITIES,
@@ -91,7 +94,11 @@ final class WaitingViews {
         instruction.cancelRequested() && !MatchViews.lacksConsent(instruction)
             ? " If it fails, the instruction is cancelled."
             : standing.held() ? " If it fails, the instruction is held." : "";
-    return "Waiting for the network: " + outcome + (instruction.hasLaterPart() ? otherwise.replace("If it fails", "After this part") : otherwise);
+    return "Waiting for the network: "
+        + outcome
+        + (instruction.hasLaterPart()
+            ? otherwise.replace("If it fails", "After this part")
+            : otherwise);
   }
 
   private static String need(
@@ -150,7 +157,7 @@ final class WaitingViews {
   }
 
   private static String needed(Instruction instruction, @Nullable Shortfall found) {
- Split leg = requireNonNull(instruction.owes());
+    Split leg = requireNonNull(instruction.owes());
     int accounts = leg.allocations().size();
     if (found == null) {
       return accounts > 1

@@ -174,7 +174,8 @@ class OpenApiTest {
             Condition.class,
             Condition.LinkCondition.class,
             Condition.Gap.class,
-            PauseSettings.class, Parts.class,
+            PauseSettings.class,
+            Parts.class,
             LedgerStatus.class,
             LedgerStatus.Work.class)
         .forEach(type -> types.put(type.getSimpleName(), type));

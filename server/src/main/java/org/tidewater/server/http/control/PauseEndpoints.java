@@ -1,6 +1,5 @@
 package org.tidewater.server.http.control;
 
-import org.tidewater.ledger.liquidity.SubtreeSettings;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.PauseSettings;
@@ -10,6 +9,7 @@ import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.PausePolicy;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.liquidity.PausePolicies;
+import org.tidewater.ledger.liquidity.SubtreeSettings;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.read.ReadEndpoints;
 import org.tidewater.server.http.route.Request;

@@ -81,7 +81,9 @@ public final class IsoReads {
   }
 
   private static int messagesOf(InstructionState state) {
-    return state.parts() != null ? state.parts().settled().size() : requireNonNull(requireNonNull(state.instruction()).securitiesAllocations()).size();
+    return state.parts() != null
+        ? state.parts().settled().size()
+        : requireNonNull(requireNonNull(state.instruction()).securitiesAllocations()).size();
   }
 
   public static void notifications(Request request, Allegement.Page page, Reply reply) {

@@ -1,7 +1,5 @@
 package org.tidewater.server.http.read;
 
-import org.tidewater.protocol.value.HashLock;
-import org.tidewater.ledger.command.Match;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -31,9 +29,11 @@ import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.posting.StatementReader;
 import org.tidewater.ledger.view.OpenInstructions;
+import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
@@ -107,7 +107,9 @@ public final class IsoStatements {
 
   private static Stream<HashLock> hashesOf(Instruction one) {
     Match.Parts parts = one.parts();
-    return parts == null ? Stream.ofNullable(one.hash()) : parts.settled().stream().map(Match.Part::hash);
+    return parts == null
+        ? Stream.ofNullable(one.hash())
+        : parts.settled().stream().map(Match.Part::hash);
   }
 
   private static List<Optional<Instruction>> lookUpSome(List<Key> keys, LedgerReader books) {

@@ -164,7 +164,10 @@ public final class LookUps {
         && instruction.parts() != null
         && instruction.isDecided()
         && instruction.isOverdue(caller.replica().agreedMillis())) {
-      throw new ApiException(ErrorCode.NOT_FRESH, null, "one leg of a part is booked, and its other is still to come" + AS_IT_STANDS);
+      throw new ApiException(
+          ErrorCode.NOT_FRESH,
+          null,
+          "one leg of a part is booked, and its other is still to come" + AS_IT_STANDS);
     }
     return caller.view(client, instruction, consistency);
   }
