@@ -18,6 +18,7 @@ import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Share;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.Loss;
+import org.tidewater.api.json.Parts;
 import org.tidewater.files.Shares;
 
 /** A CSV file that instructs anew what a ledger has ended as lost. */
@@ -50,11 +51,19 @@ public final class LostRows {
       } else {
         note = state.held() ? "held, as it was" : "";
       }
-      return new Lost(
+      InstructionRequest terms =
           requireNonNull(state.instruction())
               .with(InstructionField.PRIORITY, state.priority())
-              .with(InstructionField.HOLD, note.isEmpty() ? null : Boolean.TRUE),
-          note);
+              .with(InstructionField.HOLD, note.isEmpty() ? null : Boolean.TRUE);
+      Parts parts = state.parts();
+      return parts == null
+          ? new Lost(terms, note)
+          : new Lost(
+              parts.remainderOf(terms),
+              "the rest, after "
+                  + parts.settledQuantity()
+                  + " settled"
+                  + (note.isEmpty() ? "" : "; " + note));
     }
   }
 

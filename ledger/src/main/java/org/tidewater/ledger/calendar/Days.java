@@ -16,6 +16,7 @@ import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.fail.Fail;
 import org.tidewater.ledger.instruction.Blocker;
 import org.tidewater.ledger.instruction.DatedRow;
+import org.tidewater.ledger.instruction.Division;
 import org.tidewater.ledger.instruction.EarlierVersions;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.InstructionTimers;
@@ -24,6 +25,7 @@ import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Leg;
@@ -336,6 +338,7 @@ public final class Days {
 
   private static Fail lastFailOf(InstructionRow row) {
     Order.Settle order = row.order();
+    Division.Progress progress = row.division().progress();
     return new Fail(
         row.client(),
         row.reference().value(),
@@ -345,6 +348,7 @@ public final class Days {
         order.side(),
         legIn(Tree.SECURITIES, row),
         legIn(Tree.CASH, row),
+        progress == null ? 0 : progress.done().quantity(),
         String.valueOf(order.names().counterparty()),
         Subtree.around(order));
   }
@@ -366,7 +370,7 @@ public final class Days {
   private static @Nullable Leg legIn(Tree tree, InstructionRow row) {
     return Stream.of(Direction.values())
         .filter(direction -> row.has(direction) && row.tree(direction) == tree)
-        .map(direction -> row.terms(direction).leg())
+        .map(direction -> new Leg(row.asset(direction), new Amount(row.remaining(direction))))
         .findAny()
         .orElse(null);
   }

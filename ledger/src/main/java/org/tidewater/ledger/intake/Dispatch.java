@@ -25,6 +25,7 @@ import org.tidewater.ledger.liquidity.Allocator;
 import org.tidewater.ledger.operate.Restrictions;
 import org.tidewater.ledger.operate.Roster;
 import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.partial.Partials;
 import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.table.Damage;
@@ -37,6 +38,7 @@ public record Dispatch(
     Context context,
     Book book,
     Allocator allocator,
+    Partials partials,
     Journal journal,
     Restrictions restrictions,
     Roster roster,
@@ -73,6 +75,7 @@ public record Dispatch(
       case Clearing word -> rebuild.clear(word);
       case Command.RaiseLimit raise -> context.raiseLimit(raise.limit(), raise.value());
       case Command.SetPause change -> allocator.pauses().policies().change(change, book);
+      case Command.SetPartials change -> partials.change(change);
       case Command.Shipped pages -> journal.note(pages);
       case Command.Amended found -> refusals.note(found);
       case Command.Publish change -> publisher.publish(change);

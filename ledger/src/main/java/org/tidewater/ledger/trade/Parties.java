@@ -66,6 +66,8 @@ import org.tidewater.ledger.operate.Restrictions;
 import org.tidewater.ledger.operate.Roster;
 import org.tidewater.ledger.oversight.Oversight;
 import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.partial.PartialPolicies;
+import org.tidewater.ledger.partial.Partials;
 import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.recovery.Claims;
@@ -105,6 +107,7 @@ public final class Parties {
   private final Guesses guesses;
   private final Revocations revocations;
   private final Naming naming;
+  private final Partials partials;
   private final OpenWorkLister openWork;
   private final Sponsorship sponsorship;
   private final Arrivals arrivals;
@@ -202,13 +205,26 @@ public final class Parties {
             parents,
             new Proofs(counterparties, context.levels()));
     Attempts<InstructionRow> attempts = sponsorship.attempts();
+    partials =
+        new Partials(
+            context,
+            book,
+            table,
+            timers,
+            dues,
+            attempts,
+            allocator,
+            readiness,
+            gate,
+            naming,
+            sweeps.newSweep());
     Traces traces =
         new Traces(context, archive, table, naming, rebuild.suspense(), rebuild.searches());
     lostWork =
         new LostWork(
-            context, book, archive, rebuild, table, timers, attempts, days, naming, oversight,
-            traces, driver);
-    precautions = new Precautions(context, archive, credentials, allocator, lostWork);
+            context, book, archive, rebuild, table, timers, attempts, days, naming, partials,
+            oversight, traces, driver);
+    precautions = new Precautions(context, archive, credentials, allocator, partials, lostWork);
     arrivals =
         new Arrivals(
             context, book, archive, table, timers, sweeps, footprint, dues, allocator, days,
@@ -243,6 +259,7 @@ public final class Parties {
             rescaling,
             naming,
             revocations,
+            partials,
             departures);
     advance = driver::advance;
     Changes changes =
@@ -292,6 +309,7 @@ public final class Parties {
             context,
             book,
             allocator,
+            partials,
             journal,
             restrictions,
             roster,
@@ -407,6 +425,10 @@ public final class Parties {
     return allocator;
   }
 
+  public PartialPolicies partialPolicies() {
+    return partials.policies();
+  }
+
   public OpenWorkLister openWork() {
     return openWork;
   }
@@ -474,6 +496,7 @@ public final class Parties {
     if (sweeps.isAnyUnderWay()) {
       wakeups.runTimers();
       rescaling.runTimers();
+      partials.runTimers();
     }
     revocations.runTimers();
     gate.runCrowds();
@@ -511,6 +534,7 @@ public final class Parties {
     sections.addAll(naming.sections());
     sections.add(guesses.section());
     sections.add(heardDates.section());
+    sections.addAll(partials.sections());
     return sections;
   }
 

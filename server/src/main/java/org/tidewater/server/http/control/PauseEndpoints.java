@@ -9,6 +9,7 @@ import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.PausePolicy;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.liquidity.PausePolicies;
+import org.tidewater.ledger.liquidity.SubtreeSettings;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.read.ReadEndpoints;
 import org.tidewater.server.http.route.Request;
@@ -45,7 +46,7 @@ public final class PauseEndpoints {
         policies.revision().number());
   }
 
-  private static PauseSettings.Setting view(PausePolicies.Setting setting) {
+  private static PauseSettings.Setting view(SubtreeSettings.Setting<PausePolicy> setting) {
     AccountPath top = setting.subtree().top();
     return new PauseSettings.Setting(top == null ? null : top.value(), view(setting.policy()));
   }
