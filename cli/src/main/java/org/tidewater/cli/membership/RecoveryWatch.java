@@ -237,7 +237,9 @@ final class RecoveryWatch {
     }
     Optional<String> rebuilding =
         rebuilds
-            ? watches.computeIfAbsent(ledger, _ -> new RebuildWatch(say, "unconfirmed")).step(leader, now)
+            ? watches
+                .computeIfAbsent(ledger, _ -> new RebuildWatch(say, "unconfirmed"))
+                .step(leader, now)
             : Optional.empty();
     if (rebuilding.isPresent()) {
       return rebuilding;

@@ -83,7 +83,9 @@ public final class RebuildCommand extends LedgerCommand {
     require(
         funds == null || now.funds() != null,
         "--funds: " + now.ledger() + " is not an institution");
-    if (now.stage() == Condition.Stage.UNCONFIRMED || FundCounts.hasLostWork(now) || now.alarms().containsKey("child_ahead")) {
+    if (now.stage() == Condition.Stage.UNCONFIRMED
+        || FundCounts.hasLostWork(now)
+        || now.alarms().containsKey("child_ahead")) {
       Optional<String> uncounted = new FundCounts(funds).give(operator, now);
       if (uncounted.isPresent()) {
         return uncounted;

@@ -170,7 +170,9 @@ public final class Outage {
         .say(
             "If it will not return or has lost its own books, and these are the very disks that the replicas last wrote to:")
         .run(lines.at("vouch", "--replica " + leader, "--disk-is-current"))
-        .say("If it has lost its books and these disks may be old, rebuild this ledger too" + funds(now))
+        .say(
+            "If it has lost its books and these disks may be old, rebuild this ledger too"
+                + funds(now))
         .run(rebuild(now));
   }
 

@@ -31,7 +31,12 @@ public final class Audit {
 
   /** All that two instructions with no common id must agree on. */
   private record Terms(
-      LedgerName seller, LedgerName buyer, Asset isin, long quantity, Asset currency, long amount) {}
+      LedgerName seller,
+      LedgerName buyer,
+      Asset isin,
+      long quantity,
+      Asset currency,
+      long amount) {}
 
   private final Workload workload;
   private final Pairing pairing;
@@ -54,7 +59,11 @@ public final class Audit {
    * The same, but a party that was told late at an excused time counts only in that check's name.
    */
   public static List<Check> excusingLateness(
-      LongPredicate excused, Workload workload, Pairing pairing, FinalAnswers answers, List<Books> books) {
+      LongPredicate excused,
+      Workload workload,
+      Pairing pairing,
+      FinalAnswers answers,
+      List<Books> books) {
     return checks(new Audit(workload, pairing, answers, books), excused);
   }
 
@@ -170,7 +179,8 @@ public final class Audit {
   }
 
   private IntStream settled(TradeSide party) {
-    return IntStream.range(0, workload.trades().size()).filter(index -> answers.isSettled(index, party));
+    return IntStream.range(0, workload.trades().size())
+        .filter(index -> answers.isSettled(index, party));
   }
 
   private Map<LedgerName, int[]> byLedger(IntStream indexes, IntToLongFunction key) {

@@ -31,7 +31,8 @@ public final class ReadAudit {
   }
 
   /** The workload's holdings must be all that the network held before the replay. */
-  public static Check of(Workload workload, Pairing pairing, FinalAnswers answers, List<TimedRead> readings) {
+  public static Check of(
+      Workload workload, Pairing pairing, FinalAnswers answers, List<TimedRead> readings) {
     ReadAudit audit = new ReadAudit(readings);
     workload
         .holdings()

@@ -125,9 +125,13 @@ class AuditTest {
   @Test
   void excusesALateAnswerOnlyAtAnExcusedTime() {
     tell(FinalAnswer.SETTLED, FinalAnswer.SETTLED, 20_001);
-    assertThat(Audit.excusingLateness(told -> told <= 20_001, workload, Pairing.BY_TICKET, answers, books()))
+    assertThat(
+            Audit.excusingLateness(
+                told -> told <= 20_001, workload, Pairing.BY_TICKET, answers, books()))
         .allMatch(Check::holds);
-    assertThat(Audit.excusingLateness(told -> told <= 20_000, workload, Pairing.BY_TICKET, answers, books()))
+    assertThat(
+            Audit.excusingLateness(
+                told -> told <= 20_000, workload, Pairing.BY_TICKET, answers, books()))
         .anyMatch(check -> !check.holds());
   }
 
@@ -199,7 +203,8 @@ class AuditTest {
     AssetPosition cash = workload.trades().getFirst().buyerCash();
     TimedRead reading = new TimedRead(cash, sentMillis, sentMillis, answeredMillis, balance);
 
-    assertThat(ReadAudit.of(workload, Pairing.BY_TICKET, answers, List.of(reading)).holds()).isEqualTo(holds);
+    assertThat(ReadAudit.of(workload, Pairing.BY_TICKET, answers, List.of(reading)).holds())
+        .isEqualTo(holds);
   }
 
   private ReplayFigures figures() {

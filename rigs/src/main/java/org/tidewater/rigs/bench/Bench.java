@@ -249,7 +249,9 @@ public final class Bench {
     Future<List<Check>> auditing =
         beside(
             "audit",
-            () -> Audit.excusingLateness(scenario::excusesLateness, opening, pairing, answers, books));
+            () ->
+                Audit.excusingLateness(
+                    scenario::excusesLateness, opening, pairing, answers, books));
     results.writeBooks(workload, books);
     result(writing);
 
