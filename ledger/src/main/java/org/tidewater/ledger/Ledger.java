@@ -42,6 +42,7 @@ import org.tidewater.ledger.listing.LockLister;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.oversight.Proposals;
 import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.partial.PartialPolicies;
 import org.tidewater.ledger.posting.AccountHistory;
 import org.tidewater.ledger.posting.LostSpans;
 import org.tidewater.ledger.posting.Postings;
@@ -274,7 +275,7 @@ public final class Ledger implements StateMachine {
   @Override
   public @Nullable LedgerName syncTarget(Tree tree, @Nullable LedgerName asker) {
     LedgerName target = parts.trees.syncTarget(tree, asker);
-    target = target != null ? target : parts.actions.syncTarget(tree);
+    target = target != null || asker != null ? target : parts.actions.syncTarget(tree);
     return target != null ? target : parts.rebuild.doubtedParent(tree, asker);
   }
 
@@ -384,6 +385,11 @@ public final class Ledger implements StateMachine {
   @Override
   public PausePolicies pausePolicies() {
     return parts.parties.allocator().pauses().policies();
+  }
+
+  @Override
+  public PartialPolicies partialPolicies() {
+    return parts.parties.partialPolicies();
   }
 
   @Override

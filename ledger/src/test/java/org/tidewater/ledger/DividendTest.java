@@ -262,7 +262,7 @@ class DividendTest extends ActionFixture {
   }
 
   @Test
-  void readsAskTheDepositoryWhileProceedsMayBeOnTheirWay() {
+  void readsAskTheParentWhileProceedsMayBeOnTheirWay() {
     LedgerName custodian = new LedgerName("cust1");
     long startMillis = net.nowMillis;
     announce(
@@ -280,7 +280,7 @@ class DividendTest extends ActionFixture {
     assertThat(net.ledgers.get("alpha").syncTarget(Tree.SECURITIES, null)).isNull();
     passUntil(startMillis + 30_000);
     assertThat(net.ledgers.get("alpha").syncTarget(Tree.SECURITIES, null)).isEqualTo(custodian);
-    assertThat(net.ledgers.get("cust1").syncTarget(Tree.SECURITIES, new LedgerName("alpha")))
+    assertThat(net.ledgers.get("cust1").syncTarget(Tree.SECURITIES, null))
         .isEqualTo(new LedgerName("M"));
     payAndWait();
     assertThat(net.ledgers.get("alpha").syncTarget(Tree.SECURITIES, null)).isNull();

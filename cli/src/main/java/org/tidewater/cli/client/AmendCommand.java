@@ -40,6 +40,8 @@ public final class AmendCommand extends LedgerCommand {
             InstructionField.SETTLEMENT_DATE,
             InstructionField.COUNTERPARTY,
             InstructionField.ACCRUED_INTEREST,
+            InstructionField.LEAST_PART,
+            InstructionField.WHOLE,
             InstructionField.COMMON_ID,
             InstructionField.TRADE_DATE));
     terms.addTo(command, fields);

@@ -105,6 +105,8 @@ final class TermOptions {
                       || given(InstructionField.SECURITIES_ALLOCATIONS) != null)
                   && Objects.equals(base.cashAccount(), base.securitiesAccount()));
 
+      case LEAST_PART -> given(InstructionField.WHOLE) != null;
+      case WHOLE -> given(InstructionField.LEAST_PART) != null;
       default -> false;
     };
   }

@@ -41,7 +41,7 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /** Where the rest of the ledger meets its corporate actions. With none, each call is one test. */
 public final class CorporateActions implements RecordDates {
-  /** Reads ask the depository from this long before a payment time, in case this clock is slow. */
+  /** Reads ask the parent from this long before a payment time, in case this clock is slow. */
   private static final long SYNC_LEAD_MILLIS = 60_000;
 
   /** Nothing tells it when a rebuild's doubt ends, so it looks again this often. */
@@ -366,7 +366,10 @@ public final class CorporateActions implements RecordDates {
     return syncFromMillis > nowMillis ? Math.min(dueMillis, syncFromMillis) : dueMillis;
   }
 
-  /** Rule 11: proceeds come with no record open, so a read asks for them while they may be due. */
+  /**
+   * Rule 11: proceeds come with no record open, so a read here asks the parent while they may be
+   * due. That SYNC need go no further, since nobody has told of what the parent has yet to credit.
+   */
   public @Nullable LedgerName syncTarget(Tree tree) {
     Link parent =
         tree == Tree.SECURITIES && context.nowMillis() >= syncFromMillis ? notices.parent() : null;
