@@ -95,6 +95,7 @@ final class Applier {
       parts.gazette.tellReaders();
       parts.lag.pingIfDue(parts.parties::hasCrowd);
     }
+    parts.links.endCommand();
     parts.journal.upkeep();
     parts.digest.answered(result, parts.archive.added());
     return result;

@@ -90,7 +90,7 @@ final class Inputs {
     start = end;
     while (end - start < messages.length) {
       if (unread != null && unread.hasNext()) {
-        readMessage(unread);
+        readMessages(unread);
       } else if (commands.hasNext()) {
         read(commands.next());
       } else {
@@ -101,16 +101,17 @@ final class Inputs {
     loaded += ahead == null ? 0 : ahead.load();
   }
 
-  private void readMessage(MessageRun.Decoder decoder) {
-    boolean isRelayed = decoder.isNextRelayed();
-    MessageView view = isRelayed ? decoder.nextView() : null;
-    Message message = isRelayed ? null : decoder.next();
-    relayed[end - start] = view;
-    messages[end++ - start] = message;
-    if (ahead != null && sender != null && view != null) {
-      ahead.note(sender, view);
-    } else if (ahead != null && sender != null && message != null) {
-      ahead.note(sender, message);
+  private void readMessages(MessageRun.Decoder decoder) {
+    int from = end - start;
+    end += decoder.decodeInto(relayed, messages, from, messages.length - from);
+    for (int i = from; ahead != null && sender != null && i < end - start; i++) {
+      MessageView view = relayed[i];
+      Message message = messages[i];
+      if (view != null) {
+        ahead.note(sender, view);
+      } else if (message != null) {
+        ahead.note(sender, message);
+      }
     }
   }
 

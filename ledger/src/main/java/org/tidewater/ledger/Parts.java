@@ -60,7 +60,7 @@ final class Parts {
   Parts(LedgerConfig config, Shelf shelf, Salt salt) {
     this.shelf = shelf;
     context = new Context(config, salt);
-    links = new Links(config.neighbours(), digest);
+    links = new Links(config.neighbours(), digest, context.seals());
     lag = new Lag(context, links);
     succession = new Succession(context.levels(), links, this::tradesByName);
     counterparties = new Counterparties(context, links, () -> lag.millis(Route.TRADE));

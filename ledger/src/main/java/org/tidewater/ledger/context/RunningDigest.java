@@ -45,6 +45,11 @@ public final class RunningDigest {
     mix(amount);
   }
 
+  /** The seals, vias and memos of a command's messages. */
+  public void sealed(long sum) {
+    mix(sum);
+  }
+
   public void sent(int neighbourHash, long sumOfFields) {
     mix(neighbourHash + sumOfFields);
   }

@@ -1,5 +1,9 @@
 package org.tidewater.ledger.link;
 
+import org.tidewater.protocol.value.Proof;
+import org.tidewater.protocol.value.Tag;
+import org.tidewater.protocol.value.Memo;
+import org.tidewater.ledger.seal.Seals;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +67,8 @@ public final class Link {
   private final int number;
   private final int nameHash;
   private final Outbox outbox;
-  private final IntConsumer onMove;
+  private final Sealing sealing;
+private final IntConsumer onMove;
 
   private long acknowledged;
   private long received;
@@ -73,7 +78,8 @@ public final class Link {
   /** Of those two positions, which reads state and neighbours are told. */
   private long checksum;
 
-  Link(LedgerName neighbour, int number, RunningDigest digest, Outbox outbox, IntConsumer onMove) {
+  Link(LedgerName neighbour, int number, RunningDigest digest, Outbox outbox, Sealing sealing, IntConsumer onMove) {
+ this.sealing = sealing;
     this.onMove = onMove;
     this.outbox = outbox;
     this.number = number;
@@ -147,20 +153,79 @@ public final class Link {
     digest.sent(nameHash, message);
   }
 
-  /** Sends the parent a message from below, under this ledger's own via. */
-  public void passUp(MessageView message, Via own) {
-    digest.sent(nameHash, message.writeForParent(own, outbox.next()) + own.bits());
+  /** Sends the parent a message from below, with no via. */
+  public void passUp(MessageView message) {
+    digest.sent(nameHash, message.writeForParent(false, outbox.next()));
   }
 
-  public void sendLocked(Tree tree, HashLock hash, long cutoffMillis, long proof, long seal) {
+  /** The same for an EXPECT or a LOCK, with a via that hides this holder's code. */
+  public void passUp(MessageView message, int holder) {
+    digest.sent(nameHash, message.writeForParent(sealing.hasKey(), outbox.next()));
+    if (sealing.hasKey()) {
+      sealing.via(number, outbox.end(), message.hash(), message.cutoffMillis(), holder);
+    }
+  }
+
+  /** With no seal. */
+  public void sendLocked(Tree tree, HashLock hash, long cutoffMillis, Proof proof) {
+    sendLocked(tree, hash, cutoffMillis, proof.bits(), 0);
+  }
+
+  /** With this ledger's seal, which hides the payer's code. */
+  public void sendLocked(Seals.Subject lock, Proof proof, int payer) {
+    sendLocked(lock.asset().tree(), lock.hash(), lock.cutoffMillis(), proof.bits(), blank());
+    sealLast(lock, payer);
+  }
+
+  private void sendLocked(Tree tree, HashLock hash, long cutoffMillis, long proof, long seal) {
     MessageCodec.writeLocked(tree, hash, cutoffMillis, proof, seal, outbox.next());
-    digest.sent(nameHash, hash.word0() + cutoffMillis + proof + seal);
+    digest.sent(nameHash, hash.word0() + cutoffMillis + proof);
   }
 
+  /** With the parent's seal, or none. */
   public void sendSettled(
       Tree tree, long cutoffMillis, Direction direction, Secret secret, long balance, long seal) {
     MessageCodec.writeSettled(tree, cutoffMillis, direction, secret, balance, seal, outbox.next());
     digest.sent(nameHash, secret.word0() + cutoffMillis + (balance << 5) + seal);
+  }
+
+  /** With this ledger's seal, which hides the code of whoever is on the lock's other side. */
+  public void sendSettled(Seals.Subject lock, Secret secret, long balance, int other) {
+    sendSettled(lock.asset().tree(), lock.cutoffMillis(), lock.direction(), secret, balance, blank());
+    sealLast(lock, other);
+  }
+
+  private long blank() {
+    return sealing.hasKey() ? Sealing.BLANK : 0;
+  }
+
+  private void sealLast(Seals.Subject lock, int other) {
+    if (sealing.hasKey()) {
+      sealing.seal(number, outbox.end(), lock, other);
+    }
+  }
+
+  /** With this ledger's memo of the match, as for the next. */
+  public void sendMatched(HashLock hash, long cutoffMillis, Tag tag, Seals.Match match) {
+    MessageCodec.writeMatched(hash, cutoffMillis, tag, blank(match), outbox.next());
+    digest.sent(nameHash, hash.word0() + cutoffMillis + tag.bits());
+    maskLast(hash, cutoffMillis);
+  }
+
+  public void sendDecided(HashLock hash, long cutoffMillis, Secret secret, Seals.Match match) {
+    MessageCodec.writeDecided(cutoffMillis, secret, blank(match), outbox.next());
+    digest.sent(nameHash, secret.word0() + cutoffMillis);
+    maskLast(hash, cutoffMillis);
+  }
+
+  private Memo blank(Seals.Match match) {
+    return sealing.hasKey() ? match.plain() : Memo.NONE;
+  }
+
+  private void maskLast(HashLock hash, long cutoffMillis) {
+    if (sealing.hasKey()) {
+      sealing.memo(number, outbox.end(), hash, cutoffMillis);
+    }
   }
 
   /** Returns how many of a delivery's messages, its last, are new, and counts them as applied. */

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.link;
 
+import org.tidewater.ledger.seal.Seals;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -30,10 +31,15 @@ public final class Links {
   private final List<Outbox> unchecked = new ArrayList<>();
   private final IntConsumer onMove = this::noteMove;
   private int[] moves = new int[2];
-  private long backlog;
+  private Outbox[] outboxes = new Outbox[2];
+private final Sealing sealing;
+private final Runnable fillBlanks;
+private long backlog;
 
-  public Links(SortedSet<LedgerName> neighbours, RunningDigest digest) {
-    this.digest = digest;
+  public Links(SortedSet<LedgerName> neighbours, RunningDigest digest, Seals seals) {
+ this.digest = digest;
+ this.sealing = new Sealing(seals, number -> outboxes[number].array());
+this.fillBlanks = sealing::fill;
     neighbours.forEach(this::add);
   }
 
@@ -46,8 +52,10 @@ public final class Links {
             added -> {
               unchecked.add(added);
               noteMove(number);
-            });
-    links.put(neighbour, new Link(neighbour, number, digest, outbox, onMove));
+ }, fillBlanks);
+ outboxes = number < outboxes.length ? outboxes : Arrays.copyOf(outboxes, 2 * number);
+ outboxes[number] = outbox;
+    links.put(neighbour, new Link(neighbour, number, digest, outbox, sealing, onMove));
   }
 
   private void noteMove(int number) {
@@ -59,6 +67,11 @@ public final class Links {
    */
   public int moves(int number) {
     return moves[number];
+  }
+
+  /** Completes what a command has sent, and folds that into the digest. */
+  public void endCommand() {
+    sealing.endCommand(digest);
   }
 
   /** Puts what an entry has sent under its checksums. */

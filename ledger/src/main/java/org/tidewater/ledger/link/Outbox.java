@@ -36,7 +36,8 @@ final class Outbox {
 
   private final IntConsumer onGrowth;
   private final Consumer<Outbox> onUnchecked;
-  private ByteWriter bytes = new ByteWriter();
+  private final Runnable fillBlanks;
+ private ByteWriter bytes = new ByteWriter();
 
   /** The first is empty, and stands for the beginning. */
   private int[] runs = new int[FEWEST_RUNS * WIDTH];
@@ -51,7 +52,9 @@ final class Outbox {
   /** Acknowledged messages at the front, removed in bulk. */
   private final CheckedNumber spent = new CheckedNumber();
 
-  Outbox(IntConsumer onGrowth, Consumer<Outbox> onUnchecked) {
+  /** {@code fillBlanks} completes the messages that have been added. */
+Outbox(IntConsumer onGrowth, Consumer<Outbox> onUnchecked, Runnable fillBlanks) {
+ this.fillBlanks = fillBlanks;
     this.onUnchecked = onUnchecked;
     this.onGrowth = onGrowth;
   }
@@ -81,6 +84,15 @@ final class Outbox {
     return bytes;
   }
 
+  /** Where the last message ends in {@link #array}. */
+  int end() {
+    return bytes.size();
+  }
+
+  byte[] array() {
+    return bytes.array();
+  }
+
   void add(Message message) {
     MessageCodec.write(message, next());
   }
@@ -93,7 +105,8 @@ final class Outbox {
     if (checked == count.asInt()) {
       return;
     }
-    if (++lastRun * WIDTH == runs.length) {
+    fillBlanks.run();
+if (++lastRun * WIDTH == runs.length) {
       runs = Arrays.copyOf(runs, 2 * runs.length);
     }
     runs[lastRun * WIDTH + MESSAGES] = count.asInt();
@@ -154,7 +167,8 @@ final class Outbox {
   }
 
   void drop(int oldest) {
-    onGrowth.accept(-oldest);
+    fillBlanks.run();
+onGrowth.accept(-oldest);
     spent.add(oldest);
     if (spent.asInt() == count.asInt()) {
       clear();

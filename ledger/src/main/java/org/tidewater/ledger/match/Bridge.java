@@ -1,5 +1,9 @@
 package org.tidewater.ledger.match;
 
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
+import org.tidewater.ledger.seal.Seals;
+import org.tidewater.ledger.relay.OpenRecord;
 import java.util.function.Consumer;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Link;
@@ -8,6 +12,11 @@ import org.tidewater.protocol.message.Message;
 /** The FIFO way from one venue to the other: the roots' link, or a call inside an institution. */
 public interface Bridge {
   void send(Message.Across message);
+
+  /** Of this lock. Only a root leaves its {@code memo} with the other, as for the next. */
+  void sendMatched(OpenRecord lock, Tag tag, Seals.Match memo);
+
+  void sendDecided(OpenRecord lock, Secret secret, Seals.Match memo);
 
   boolean isCongested();
 
@@ -21,6 +30,16 @@ public interface Bridge {
     @Override
     public void send(Message.Across message) {
       link.send(message);
+    }
+
+    @Override
+    public void sendMatched(OpenRecord lock, Tag tag, Seals.Match memo) {
+      link.sendMatched(lock.hash(), lock.cutoffMillis(), tag, memo);
+    }
+
+    @Override
+    public void sendDecided(OpenRecord lock, Secret secret, Seals.Match memo) {
+      link.sendDecided(lock.hash(), lock.cutoffMillis(), secret, memo);
     }
 
     @Override
@@ -44,6 +63,16 @@ public interface Bridge {
     @Override
     public void send(Message.Across message) {
       context.later(() -> otherVenue.accept(message));
+    }
+
+    @Override
+    public void sendMatched(OpenRecord lock, Tag tag, Seals.Match memo) {
+      send(new Message.Matched(lock.attempt(), tag));
+    }
+
+    @Override
+    public void sendDecided(OpenRecord lock, Secret secret, Seals.Match memo) {
+      send(new Message.Decided(lock.attempt(), secret));
     }
 
     @Override

@@ -302,8 +302,7 @@ public final class CashVenue implements Venue {
 
   /** Timers run before each command, so a match that is still here is before its T. */
   private void decide(OpenRecord match, Secret secret, Memo shares) {
-    Memo cash = down.memoOf(relay.records().paymentOf(match), match);
-    toSecurities.send(new Message.Decided(match.attempt(), secret, cash));
+    toSecurities.sendDecided(match, secret, down.memoOf(relay.records().paymentOf(match), match));
     matcher.settle(
         match,
         secret,

@@ -106,9 +106,7 @@ public final class SecuritiesVenue implements Venue {
         && matcher.fits(offer, payment)
         && matcher.use(hash, payment.cutoffMillis())) {
       if (offer.kind() == Kind.TRADE) {
-        toCash.send(
-            new Message.Matched(
-                payment.attempt(), offer.tag().xor(tag), down.memoOf(payment, offer)));
+        toCash.sendMatched(payment, offer.tag().xor(tag), down.memoOf(payment, offer));
       }
       matcher.pair(offer, payment, proof);
     } else if (offer == null) {

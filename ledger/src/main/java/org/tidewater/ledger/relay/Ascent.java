@@ -152,31 +152,30 @@ final class Ascent {
     if (parent == null || !gate.goesToParent(record)) {
       return false;
     }
-    Via via =
-        switch (message.type()) {
-          case EXPECT -> viaOfExpect(holder, message.hash());
-          case LOCK -> viaOfLock(holder, message.hash(), message.cutoffMillis());
-          default -> Via.NONE;
-        };
-    parent.passUp(message, via);
+    if (message.type() == MessageView.Type.LOCK
+        || (message.type() == MessageView.Type.EXPECT && hasViaOfExpects())) {
+      parent.passUp(message, codeInVia(holder, record));
+    } else {
+      parent.passUp(message);
+    }
     return true;
   }
 
   Via viaOf(OpenRecord record) {
-    return record.isPayment()
-        ? viaOfLock(holders.of(record), record.hash(), record.cutoffMillis())
-        : viaOfExpect(holders.of(record), record.hash());
-  }
-
-  private Via viaOfLock(Holder holder, HashLock hash, long cutoffMillis) {
-    return context.seals().via(HolderCode.forParent(holder.code(), role), hash, cutoffMillis);
+    return record.isPayment() || hasViaOfExpects()
+        ? context.seals().via(codeInVia(holders.of(record), record), record.hash(), record.isPayment() ? record.cutoffMillis() : 0)
+        : Via.NONE;
   }
 
   /** An institution gives none, since the retries would show if the holder had changed. */
-  private Via viaOfExpect(Holder holder, HashLock hash) {
-    return role.isHub()
-        ? context.seals().via(holder instanceof Child ? holder.code() : HolderCode.OWN, hash, 0)
-        : Via.NONE;
+  private boolean hasViaOfExpects() {
+    return role.isHub();
+  }
+
+  private int codeInVia(Holder holder, OpenRecord record) {
+    return holder instanceof Child || record.isPayment()
+        ? HolderCode.forParent(holder.code(), role)
+        : HolderCode.OWN;
   }
 
   void stopIfFull(Holder holder) {

@@ -22,6 +22,7 @@ final class Bookkeeper {
   private final Book book;
   private final Gate gate;
   private final boolean isFund;
+private final boolean makesSeals;
   private final CheckedNumber settled = new CheckedNumber();
   private final CheckedNumber refunded = new CheckedNumber();
 
@@ -29,6 +30,7 @@ final class Bookkeeper {
     this.context = context;
     this.book = book;
     this.gate = gate;
+this.makesSeals = !context.config().role().isHub();
     this.isFund = context.config().isFund();
   }
 
@@ -58,23 +60,19 @@ final class Bookkeeper {
     }
     long balance = book.settle(child.omnibus, asset, record.units(), direction, cause);
     child.omnibus.markPosted(asset, cause.childPosition());
-    Seal seal =
-        context.config().role().isHub()
-            ? above.passedDown(record.kind(), asset.tree())
-            : seal(record, child, cause.childPosition(), other);
-    child.link.sendSettled(
-        asset.tree(), record.cutoffMillis(), direction, proof.secret(), balance, seal.bits());
+    if (makesSeals) {
+      child.link.sendSettled(
+          record.subject(child.code(), cause.childPosition()), proof.secret(), balance, other);
+    } else {
+      long seal = above.passedDown(record.kind(), asset.tree()).bits();
+      child.link.sendSettled(
+          asset.tree(), record.cutoffMillis(), direction, proof.secret(), balance, seal);
+    }
   }
 
   /** A custodian or a bank needs none: its parent has seen all that it has. */
-  Seal seal(OpenRecord lock, Child holder, long position, int other) {
-    if (context.config().role().isHub()) {
-      return Seal.NONE;
-    }
-    var subject =
-        new Seals.Subject(
-            holder.code(), position, lock.attempt(), lock.kind(), lock.direction(), lock.leg());
-    return context.seals().seal(subject, other);
+  boolean makesSeals() {
+    return makesSeals;
   }
 
   void refund(OpenRecord record, Holder holder) {

@@ -113,11 +113,11 @@ public final class Descent {
     ascent.stopIfFull(holder);
     if (holder instanceof Child child) {
       // A seal goes one hop, and only the ledger that matched the lock makes one.
-      Seal seal =
-          payer == HolderCode.ABOVE
-              ? Seal.NONE
-              : bookkeeper.seal(expect, child, Seals.OF_LOCKED, payer);
-      child.link.sendLocked(tree, expect.hash(), cutoffMillis, proof.bits(), seal.bits());
+      if (payer != HolderCode.ABOVE && bookkeeper.makesSeals()) {
+        child.link.sendLocked(expect.subject(child.code(), Seals.OF_LOCKED), proof, payer);
+      } else {
+        child.link.sendLocked(tree, expect.hash(), cutoffMillis, proof);
+      }
     } else {
       holders.tell(holder, new Message.Locked(tree, expect.attempt(), proof));
     }
@@ -170,15 +170,7 @@ public final class Descent {
   }
 
   /** What a root leaves with the other, about the attempt that pays this receiver. */
-  public Memo memoOf(OpenRecord payment, OpenRecord receiver) {
-    return gate.isRoot()
-        ? context
-            .seals()
-            .memo(
-                payment.attempt(),
-                receiver.leg(),
-                holders.codeOf(payment),
-                holders.codeOf(receiver))
-        : Memo.NONE;
+  public Seals.Match memoOf(OpenRecord payment, OpenRecord receiver) {
+    return new Seals.Match(receiver.leg(), holders.codeOf(payment), holders.codeOf(receiver));
   }
 }

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.relay;
 
+import org.tidewater.ledger.seal.Seals;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.table.Row;
 import org.tidewater.ledger.table.RowLayout;
@@ -311,6 +312,11 @@ public final class OpenRecord extends Row {
         && get(ASSET) == other.get(ASSET)
         && get(UNITS) == other.get(UNITS)
         && get(DEADLINE) == other.get(DEADLINE);
+  }
+
+  /** What a seal says of this lock, at this position on the link to the child with this code. */
+  Seals.Subject subject(int child, long position) {
+    return new Seals.Subject(child, position, hash(), cutoffMillis(), kind(), direction(), asset(), units());
   }
 
   public Terms terms() {

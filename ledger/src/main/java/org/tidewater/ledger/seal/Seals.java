@@ -29,39 +29,44 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Makes and reads a ledger's {@link Via}s, {@link Seal}s and {@link Memo}s. Until its key is logged
- * it makes none.
- *
- * <p>A via and a memo are masked with AES of their lock. A seal is {@code a + b * code}, where a
- * and b are the halves of a CBC-MAC of four blocks. So eight bytes both prove a message and hide
- * the code of the lock's other holder, and a forgery passes once in 2^32 tries.
+ * it makes none. Here each is made alone; messages get theirs in batches, from {@link Masks} and {@link Macs}.
  */
 public final class Seals {
   /** In place of a link position, in the seal of a LOCKED. */
   public static final long OF_LOCKED = 0;
 
-  private static final int BLOCK = 16;
-
-  // What a mask is for.
-  private static final int VIA = 0;
-  private static final int MEMO = 1;
-  private static final int MARK = 3;
+  
 
   private static final byte OF_ENTROPY = 4;
   private static final byte OF_A_DECOY = 5;
   private static final byte OF_AN_INSTITUTION = 9;
 
   /** What a memo says. */
-  public record Match(Leg leg, int payer, int receiver) {}
+  public record Match(Leg leg, int payer, int receiver) {
+    /** Before it is masked. It is never zero. */
+    public Memo plain() {
+      long holders = (long) payer << Integer.SIZE | Integer.toUnsignedLong(receiver);
+      return new Memo(leg.asset().packed(), leg.amount().units(), holders);
+    }
+  }
 
   /** What a seal vouches for: this lock, at this position on the link to this child. */
   public record Subject(
-      int child, long position, Attempt attempt, Kind kind, Direction direction, Leg leg) {}
+      int child, long position, HashLock hash, long cutoffMillis, Kind kind, Direction direction, Asset asset, long units) {
+    public Subject(
+        int child, long position, Attempt attempt, Kind kind, Direction direction, Leg leg) {
+      this(child, position, attempt.hash(), attempt.cutoff().epochMillis(), kind, direction, leg.asset(), leg.amount().units());
+    }
+  }
 
-  private final ByteBuffer in = ByteBuffer.allocate(4 * BLOCK);
-  private final ByteBuffer out = ByteBuffer.allocate(4 * BLOCK);
   private @Nullable Secret key;
-  private @Nullable Cipher masks;
-  private @Nullable Cipher macs;
+  private @Nullable Cipher maskCipher;
+  private @Nullable Cipher macCipher;
+
+  /** For one at a time, as is the next. */
+  private @Nullable Masks masks;
+
+  private @Nullable Macs macs;
 
   /**
    * False for good in books that 0.4.0 began, or a sale that is sent again could change its hash.
@@ -90,58 +95,62 @@ public final class Seals {
   }
 
   /** Only the first counts. */
-  @SuppressWarnings("InsecureCryptoUsage") // Single blocks are used as a pseudorandom function.
   public void setKey(Secret drawn) {
-    if (key != null) {
-      return;
+    if (key == null) {
+      key = drawn;
+      maskCipher = aes(drawn.word0(), drawn.word1());
+      macCipher = aes(drawn.word2(), drawn.word3());
+      masks = newMasks();
+      macs = newMacs();
     }
-    key = drawn;
+  }
+
+  @SuppressWarnings("InsecureCryptoUsage") // Single blocks are used as a pseudorandom function.
+  private static Cipher aes(long high, long low) {
     try {
-      masks = Cipher.getInstance("AES/ECB/NoPadding");
-      masks.init(Cipher.ENCRYPT_MODE, aesKey(drawn.word0(), drawn.word1()));
-      macs = Cipher.getInstance("AES/CBC/NoPadding");
-      macs.init(
-          Cipher.ENCRYPT_MODE,
-          aesKey(drawn.word2(), drawn.word3()),
-          new IvParameterSpec(new byte[BLOCK]));
+      Cipher cipher = Cipher.getInstance("AES/ECB/NoPadding");
+      byte[] bytes = new ByteWriter(2 * Long.BYTES).writeLong(high).writeLong(low).array();
+      cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(bytes, "AES"));
+      return cipher;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("this JDK has no AES", e);
     }
   }
 
-  private static SecretKeySpec aesKey(long high, long low) {
-    return new SecretKeySpec(ByteBuffer.allocate(BLOCK).putLong(high).putLong(low).array(), "AES");
+  /** Once it has a key, as for the next. */
+  public Masks newMasks() {
+    return new Masks(requireNonNull(maskCipher));
+  }
+
+  public Macs newMacs() {
+    return new Macs(requireNonNull(macCipher));
   }
 
   /** {@code cutoffMillis} is 0 for an EXPECT. */
   public Via via(int holder, HashLock hash, long cutoffMillis) {
-    if (!hasKey()) {
+    if (masks == null) {
       return Via.NONE;
     }
-    ByteBuffer mask = viaMask(hash, cutoffMillis);
-    return new Via(mask.getInt(0) + (mask.getInt(4) | 1) * holder);
+    masks.setVia(0, hash, cutoffMillis);
+    masks.compute(1);
+    return new Via(masks.via(0, holder));
   }
 
   /** The code of the holder of a lock that has settled. */
   public int holderOf(Via via, Attempt attempt, Direction direction) {
-    long cutoffMillis = direction == Direction.OUT ? attempt.cutoff().epochMillis() : 0;
-    if (!hasKey() || !via.isPresent()) {
+    if (masks == null || !via.isPresent()) {
       return HolderCode.UNKNOWN;
     }
-    ByteBuffer mask = viaMask(attempt.hash(), cutoffMillis);
-    return (via.bits() - mask.getInt(0)) * (int) inverse(mask.getInt(4) | 1);
-  }
-
-  private ByteBuffer viaMask(HashLock hash, long cutoffMillis) {
-    putMaskBlock(0, hash, cutoffMillis, VIA);
-    return encrypt(masks, BLOCK);
+    masks.setVia(0, attempt.hash(), direction == Direction.OUT ? attempt.cutoff().epochMillis() : 0);
+    masks.compute(1);
+    return masks.holderOf(0, via.bits());
   }
 
   /** Stands for a client's reference. Without the key, nobody can test a guess at that. */
   public long digest(ClientId client, Reference reference, Hasher hasher) {
     ByteWriter name =
         new ByteWriter(64).writeString(client.value()).writeString(reference.composed());
-    return key == null ? 0 : hasher.mac(key, (byte) MARK, name.toArray()).word0();
+    return key == null ? 0 : hasher.mac(key, (byte) Masks.MARK, name.toArray()).word0();
   }
 
   /** What nobody without the key can work out from the seed. */
@@ -177,18 +186,16 @@ public final class Seals {
 
   /** So that two uses of one reference look unrelated. Doing it again undoes it. */
   public Mark hide(Mark mark, HashLock ticket) {
-    putMaskBlock(0, ticket, 0, MARK);
-    return hasKey()
-        ? new Mark(mark.version(), mark.reference() ^ encrypt(masks, BLOCK).getLong(0))
-        : mark;
+    if (masks == null) {
+      return mark;
+    }
+    masks.setMark(0, ticket);
+    masks.compute(1);
+    return new Mark(mark.version(), mark.reference() ^ masks.mark(0));
   }
 
   public Memo memo(Attempt attempt, Leg leg, int payer, int receiver) {
-    if (!hasKey()) {
-      return Memo.NONE;
-    }
-    long holders = (long) payer << Integer.SIZE | Integer.toUnsignedLong(receiver);
-    return masked(attempt, leg.asset().packed(), leg.amount().units(), holders);
+    return masked(attempt, new Match(leg, payer, receiver).plain());
   }
 
   /** Null unless it is one of this ledger's. */
@@ -196,7 +203,7 @@ public final class Seals {
     if (!hasKey() || !memo.isPresent()) {
       return null;
     }
-    Memo plain = masked(attempt, memo.word0(), memo.word1(), memo.word2());
+    Memo plain = masked(attempt, memo);
     try {
       return new Match(
           new Leg(new Asset(plain.word0()), new Amount(plain.word1())),
@@ -207,67 +214,30 @@ public final class Seals {
     }
   }
 
-  private Memo masked(Attempt attempt, long word0, long word1, long word2) {
-    putMaskBlock(0, attempt.hash(), attempt.cutoff().epochMillis(), MEMO);
-    putMaskBlock(BLOCK, attempt.hash(), attempt.cutoff().epochMillis(), MEMO + 1);
-    ByteBuffer mask = encrypt(masks, 2 * BLOCK);
-    return new Memo(word0 ^ mask.getLong(0), word1 ^ mask.getLong(8), word2 ^ mask.getLong(16));
-  }
-
-  private void putMaskBlock(int at, HashLock hash, long cutoffMillis, int use) {
-    in.putLong(at, hash.word0()).putLong(at + 8, hash.word1() ^ (cutoffMillis << 2 | use));
+  private Memo masked(Attempt attempt, Memo plain) {
+    if (masks == null) {
+      return Memo.NONE;
+    }
+    masks.setMemo(0, attempt.hash(), attempt.cutoff().epochMillis());
+    masks.compute(Masks.OF_A_MEMO);
+    return masks.memo(0, plain);
   }
 
   /** {@code other} is the code of whoever is on the lock's other side. */
   public Seal seal(Subject subject, int other) {
-    if (!hasKey()) {
-      return Seal.NONE;
-    }
-    ByteBuffer mac = mac(subject);
-    return new Seal(mac.getLong(48) + (mac.getLong(56) | 1) * Integer.toUnsignedLong(other));
+    return hasKey() ? new Seal(mac(subject).seal(0, other)) : Seal.NONE;
   }
 
   /** The code that it was made with, unless it is forged. */
   public OptionalInt open(Seal seal, Subject subject) {
-    if (!hasKey() || !seal.isPresent()) {
-      return OptionalInt.empty();
-    }
-    ByteBuffer mac = mac(subject);
-    long code = (seal.bits() - mac.getLong(48)) * inverse(mac.getLong(56) | 1);
-    return code >>> Integer.SIZE == 0 ? OptionalInt.of((int) code) : OptionalInt.empty();
+    return hasKey() && seal.isPresent() ? mac(subject).open(0, seal.bits()) : OptionalInt.empty();
   }
 
-  /**
-   * Modulo 2^64. An odd number is its own in three bits, and each of Newton's steps doubles that.
-   */
-  private static long inverse(long odd) {
-    long inverse = odd;
-    for (int bits = 3; bits < Long.SIZE; bits *= 2) {
-      inverse *= 2 - odd * inverse;
-    }
-    return inverse;
-  }
-
-  private ByteBuffer mac(Subject subject) {
-    HashLock hash = subject.attempt().hash();
-    long units = subject.leg().amount().units();
-    in.putLong(0, hash.word0()).putLong(8, hash.word1()).putLong(16, hash.word2());
-    in.putInt(24, (int) hash.word3()).putInt(28, subject.child());
-    in.putLong(32, subject.position());
-    in.putLong(
-        40, subject.attempt().cutoff().epochMillis() << 1 | (subject.kind() == Kind.TRADE ? 1 : 0));
-    in.putLong(48, subject.leg().asset().packed());
-    in.putLong(56, subject.direction() == Direction.OUT ? -units : units);
-    return encrypt(macs, 4 * BLOCK);
-  }
-
-  private ByteBuffer encrypt(@Nullable Cipher cipher, int bytes) {
-    try {
-      requireNonNull(cipher).doFinal(in.array(), 0, bytes, out.array(), 0);
-      return out;
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("whole blocks always encrypt", e);
-    }
+  private Macs mac(Subject subject) {
+    Macs one = requireNonNull(macs);
+    one.set(0, subject);
+    one.compute(1);
+    return one;
   }
 
   public Section section() {

@@ -1,16 +1,16 @@
 package org.tidewater.ledger.table;
 
 /**
- * A number of 63 bits that a read goes by, with a parity bit. No peer would see {@linkplain Damage
+ * A number that a read goes by, with its negative beside it. No peer would see {@linkplain Damage
  * damage} to it before that read had left. It starts at zero.
  */
 public final class CheckedNumber {
-  public static final long MOST = Long.MAX_VALUE >> 1;
-
-  private long word;
+  private long value;
+  private long negative;
 
   public long get() {
-    return Damage.checkParity(word, "a counter") >> 1;
+    Damage.check(value + negative == 0, "a counter");
+    return value;
   }
 
   public int asInt() {
@@ -18,7 +18,8 @@ public final class CheckedNumber {
   }
 
   public void set(long value) {
-    word = Damage.withParity(Math.multiplyExact(value, 2), 1);
+    this.value = value;
+    negative = -value;
   }
 
   public boolean isSet() {
@@ -31,8 +32,8 @@ public final class CheckedNumber {
 
   /** Returns the sum. */
   public long add(long more) {
-    long sum = get() + more;
-    set(sum);
-    return sum;
+    value = Math.addExact(value, more);
+negative -= more;
+return get();
   }
 }

@@ -5,7 +5,7 @@ import org.tidewater.ledger.table.CheckedNumber;
 /** The highest value of the last minute or two. It is only watched, and decides nothing. */
 public final class RecentPeak {
   private static final long WINDOW_MILLIS = 60_000;
-  private static final long NONE = -CheckedNumber.MOST;
+  private static final long NONE = Long.MIN_VALUE;
 
   private long endsMillis = Long.MIN_VALUE;
   private final CheckedNumber current = new CheckedNumber();
@@ -22,7 +22,7 @@ public final class RecentPeak {
       current.set(NONE);
       endsMillis = nowMillis - Math.floorMod(nowMillis, WINDOW_MILLIS) + WINDOW_MILLIS;
     }
-    current.set(Math.clamp(value, current.get(), CheckedNumber.MOST));
+    current.set(Math.max(value, current.get()));
   }
 
   public long atLeast(long floor, long nowMillis) {

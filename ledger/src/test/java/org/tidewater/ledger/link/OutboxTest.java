@@ -13,7 +13,7 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.wire.ByteWriter;
 
 class OutboxTest {
-  private final Outbox outbox = new Outbox(_ -> {}, _ -> {});
+  private final Outbox outbox = new Outbox(_ -> {}, _ -> {}, () -> {});
 
   @Test
   void itAgreesWithAListWhereverItsRunsEnd() {

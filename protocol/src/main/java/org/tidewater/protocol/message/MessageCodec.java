@@ -89,11 +89,8 @@ public final class MessageCodec {
       case Wanted m -> m.hash().write(out.writeByte(2));
       case Unwanted m -> m.hash().write(out.writeByte(3));
       case Ready m -> m.attempt().write(out.writeByte(4));
-      case Message.Matched m -> {
-        m.attempt().write(out.writeByte(marked(20, m.memo().isPresent())));
-        m.tag().write(out);
-        writeIfPresent(m.memo(), out);
-      }
+      case Message.Matched m ->
+          writeMatched(m.attempt().hash(), m.attempt().cutoff().epochMillis(), m.tag(), m.memo(), out);
       case Locked m ->
           writeLocked(
               m.tree(),
@@ -102,11 +99,7 @@ public final class MessageCodec {
               m.proof().bits(),
               m.seal().bits(),
               out);
-      case Decided m -> {
-        m.attempt().cutoff().write(out.writeByte(marked(8, m.memo().isPresent())));
-        m.secret().write(out);
-        writeIfPresent(m.memo(), out);
-      }
+      case Decided m -> writeDecided(m.attempt().cutoff().epochMillis(), m.secret(), m.memo(), out);
       case Settled m ->
           writeSettled(
               m.tree(),
@@ -197,11 +190,18 @@ public final class MessageCodec {
     }
   }
 
-  /** From its bare fields, as is the next, since these two are half of all that is sent. */
+  /** From its bare fields and in one step, as are the next three, since these are most of all. */
   public static void writeLocked(
       Tree tree, HashLock hash, long cutoffMillis, long proof, long seal, ByteWriter out) {
-    hash.write(out.writeByte(marked(6, seal != 0)).writeEnum(tree));
-    writeSeal(seal, out.writeLong(cutoffMillis).writeLong(proof));
+    int at = begin(6, 50, seal != 0 ? Long.BYTES : 0, out);
+    byte[] bytes = out.array();
+    bytes[at + 1] = byteOf(tree);
+    hash.put(bytes, at + 2);
+    ByteWriter.putLong(bytes, at + 34, cutoffMillis);
+    ByteWriter.putLong(bytes, at + 42, proof);
+    if (seal != 0) {
+      ByteWriter.putLong(bytes, at + 50, seal);
+    }
   }
 
   public static void writeSettled(
@@ -212,9 +212,49 @@ public final class MessageCodec {
       long balance,
       long seal,
       ByteWriter out) {
-    out.writeByte(marked(9, seal != 0)).writeEnum(tree).writeLong(cutoffMillis);
-    secret.write(out.writeEnum(direction));
-    writeSeal(seal, out.writeLong(balance));
+    int at = begin(9, 51, seal != 0 ? Long.BYTES : 0, out);
+    byte[] bytes = out.array();
+    bytes[at + 1] = byteOf(tree);
+    ByteWriter.putLong(bytes, at + 2, cutoffMillis);
+    bytes[at + 10] = byteOf(direction);
+    secret.put(bytes, at + 11);
+    ByteWriter.putLong(bytes, at + 43, balance);
+    if (seal != 0) {
+      ByteWriter.putLong(bytes, at + 51, seal);
+    }
+  }
+
+  public static void writeMatched(HashLock hash, long cutoffMillis, Tag tag, Memo memo, ByteWriter out) {
+    int at = begin(20, 49, memo.isPresent() ? Memo.BYTES : 0, out);
+    byte[] bytes = out.array();
+    hash.put(bytes, at + 1);
+    ByteWriter.putLong(bytes, at + 33, cutoffMillis);
+    ByteWriter.putLong(bytes, at + 41, tag.bits());
+    if (memo.isPresent()) {
+      memo.put(bytes, at + 49);
+    }
+  }
+
+  public static void writeDecided(long cutoffMillis, Secret secret, Memo memo, ByteWriter out) {
+    int at = begin(8, 41, memo.isPresent() ? Memo.BYTES : 0, out);
+    byte[] bytes = out.array();
+    ByteWriter.putLong(bytes, at + 1, cutoffMillis);
+    secret.put(bytes, at + 9);
+    if (memo.isPresent()) {
+      memo.put(bytes, at + 41);
+    }
+  }
+
+  /** Makes room for a whole message, writes its tag, and returns its place. */
+  private static int begin(int tag, int plainBytes, int markBytes, ByteWriter out) {
+    int at = out.extend(plainBytes + markBytes);
+    out.array()[at] = (byte) marked(tag, markBytes != 0);
+    return at;
+  }
+
+  @SuppressWarnings("EnumOrdinal") // As ByteWriter.writeEnum does.
+  private static byte byteOf(Enum<?> constant) {
+    return (byte) constant.ordinal();
   }
 
   private static void writeSeal(long seal, ByteWriter out) {
@@ -252,11 +292,7 @@ public final class MessageCodec {
     }
   }
 
-  private static void writeIfPresent(Memo memo, ByteWriter out) {
-    if (memo.isPresent()) {
-      memo.write(out);
-    }
-  }
+  
 
   /** Throws {@link MalformedException} for anything but a valid message. */
   public static Message read(ByteReader in) {

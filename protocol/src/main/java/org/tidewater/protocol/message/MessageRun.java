@@ -17,10 +17,17 @@ import org.tidewater.protocol.wire.MalformedException;
 public final class MessageRun extends AbstractList<Message> {
   public static final MessageRun EMPTY = new MessageRun(new byte[0], 0, 0, 0);
 
+  /** Each message is in one of these, or in neither if its fields are impossible. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Decoded(@Nullable MessageView[] views, @Nullable Message[] others) {}
+
   private final byte[] bytes;
   private final int start;
   private final int end;
   private final int size;
+
+  /** Null unless they were {@linkplain #decodeAhead decoded ahead}. */
+  private @Nullable Decoded decoded;
 
   private MessageRun(byte[] bytes, int start, int end, int size) {
     this.bytes = bytes;
@@ -90,6 +97,16 @@ public final class MessageRun extends AbstractList<Message> {
     return messages;
   }
 
+  /**
+   * Checks and hashes every message now, so that {@link Decoder#decodeInto} need not. Any one thread may
+   * call it before it hands the run over.
+   */
+  public void decodeAhead(Hasher hasher) {
+    Decoded all = new Decoded(new MessageView[size], new Message[size]);
+    decoder(hasher).decodeInto(all.views(), all.others(), 0, size);
+    decoded = all;
+  }
+
   public Decoder decoder(Hasher hasher) {
     return new Decoder(hasher);
   }
@@ -98,25 +115,41 @@ public final class MessageRun extends AbstractList<Message> {
   public final class Decoder {
     private final Hasher hasher;
     private int at = start;
+    private int taken;
 
     private Decoder(Hasher hasher) {
       this.hasher = hasher;
     }
 
     public boolean hasNext() {
-      return at < end;
+      return taken < size;
     }
 
-    /** Whether the next can be read by {@link #nextView}. */
-    public boolean isNextRelayed() {
-      return Layout.of(bytes[at]) != null;
+    /**
+     * Puts each of the next messages at its place in one of the arrays, and null in the other: in
+     * {@code views} if it is about a relay's record. One whose fields are impossible is in neither.
+     * Returns how many it took. Do not mix it with {@link #next}.
+     */
+    public int decodeInto(
+        @Nullable MessageView[] views, @Nullable Message[] others, int place, int most) {
+      int count = Math.min(most, size - taken);
+      if (decoded != null) {
+        System.arraycopy(decoded.views(), taken, views, place, count);
+        System.arraycopy(decoded.others(), taken, others, place, count);
+        taken += count;
+        return count;
+      }
+      for (int i = place; i < place + count; i++) {
+        Layout layout = Layout.of(bytes[at]);
+        views[i] = layout == null ? null : nextView(layout);
+        others[i] = layout == null ? next() : null;
+      }
+      return count;
     }
 
-    public @Nullable MessageView nextView() {
-      int from = advance();
+    private @Nullable MessageView nextView(Layout layout) {
       try {
-        return MessageView.read(
-            bytes, from, Objects.requireNonNull(Layout.of(bytes[from])), hasher);
+        return MessageView.read(bytes, advance(), layout, hasher);
       } catch (IllegalArgumentException e) {
         return null;
       }
@@ -133,7 +166,8 @@ public final class MessageRun extends AbstractList<Message> {
 
     private int advance() {
       int from = at;
-      at += MessageCodec.bytesOf(bytes[from]);
+ taken++;
+ at += MessageCodec.bytesOf(bytes[from]);
       return from;
     }
   }

@@ -236,24 +236,22 @@ public final class MessageView {
   }
 
   /**
-   * Writes one that goes up as the parent is to see it: one step nearer, and with this via. Returns
-   * a sum of all its bytes as it came, but its mark.
+   * Writes one that goes up as the parent is to see it: one step nearer, and with room for a
+ * via if it is to have one. Returns a sum of all its bytes as it came, but its mark.
    */
-  public long writeForParent(Via own, ByteWriter out) {
-    int at = out.extend(layout.end);
+  public long writeForParent(boolean hasVia, ByteWriter out) {
+ int at = out.extend(layout.end + (hasVia ? Integer.BYTES : 0));
     byte[] copy = out.array();
     int last = layout.end - Long.BYTES;
     long sum = copyWord(last, copy, at);
     for (int word = 0; word < last; word += Long.BYTES) {
       sum += copyWord(word, copy, at);
     }
-    copy[at] = (byte) MessageCodec.marked(bytes[start] & ~MessageCodec.MARKED, own.isPresent());
+    copy[at] = (byte) MessageCodec.marked(bytes[start] & ~MessageCodec.MARKED, hasVia);
     if (layout.terms != Layout.ABSENT && scope().isInternal()) {
       copy[at + layout.terms + Layout.SCOPE] = scope().atParent().toByte();
     }
-    if (own.isPresent()) {
-      own.write(out);
-    }
+    
     return sum;
   }
 

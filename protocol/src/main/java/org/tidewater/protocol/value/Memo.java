@@ -19,6 +19,19 @@ public record Memo(long word0, long word1, long word2) {
     out.writeLong(word0).writeLong(word1).writeLong(word2);
   }
 
+  public void put(byte[] bytes, int at) {
+    ByteWriter.putLong(bytes, at, word0);
+    ByteWriter.putLong(bytes, at + Long.BYTES, word1);
+    ByteWriter.putLong(bytes, at + 2 * Long.BYTES, word2);
+  }
+
+  public static Memo at(byte[] bytes, int at) {
+    return new Memo(
+        ByteReader.longAt(bytes, at),
+        ByteReader.longAt(bytes, at + Long.BYTES),
+        ByteReader.longAt(bytes, at + 2 * Long.BYTES));
+  }
+
   public static Memo read(ByteReader in) {
     return new Memo(in.readLong(), in.readLong(), in.readLong());
   }

@@ -17,6 +17,10 @@ public record Secret(long word0, long word1, long word2, long word3) {
     out.writeLongs(word0, word1, word2, word3);
   }
 
+  public void put(byte[] bytes, int at) {
+    ByteWriter.putLongs(bytes, at, word0, word1, word2, word3);
+  }
+
   public static Secret read(ByteReader in) {
     return new Secret(in.readLong(), in.readLong(), in.readLong(), in.readLong());
   }

@@ -190,16 +190,24 @@ public final class ByteWriter {
     LONG.set(bytes, at, value);
   }
 
+  public static void putInt(byte[] bytes, int at, int value) {
+    INT.set(bytes, at, value);
+  }
+
+  public static void putLongs(byte[] bytes, int at, long first, long second, long third, long fourth) {
+    putLong(bytes, at, first);
+    putLong(bytes, at + Long.BYTES, second);
+    putLong(bytes, at + 2 * Long.BYTES, third);
+    putLong(bytes, at + 3 * Long.BYTES, fourth);
+  }
+
   /** Appends four words, such as a hash's. */
   public ByteWriter writeLongs(long first, long second, long third, long fourth) {
     if (bytes.length - size < 4 * Long.BYTES) {
       return writeLong(first).writeLong(second).writeLong(third).writeLong(fourth);
     }
     int at = extend(4 * Long.BYTES);
-    putLong(bytes, at, first);
-    putLong(bytes, at + Long.BYTES, second);
-    putLong(bytes, at + 2 * Long.BYTES, third);
-    putLong(bytes, at + 3 * Long.BYTES, fourth);
+putLongs(bytes, at, first, second, third, fourth);
     return this;
   }
 
