@@ -57,7 +57,8 @@ final class Trees implements Recovery.Children {
   // The same, for every message's path.
   private final @Nullable Relay securities;
   private final @Nullable Relay cash;
-  private Venue[] everyVenue;
+  private final @Nullable Link otherRoot;
+ private Venue[] everyVenue;
 
   /** Most institutions seldom trade inside, so their venues' timers are run only after that. */
   private boolean venuesAwake;
@@ -96,8 +97,9 @@ final class Trees implements Recovery.Children {
     }
     securities = relays.get(Tree.SECURITIES);
     cash = relays.get(Tree.CASH);
-    everyVenue = venues.values().toArray(Venue[]::new);
-    venuesAwake = config.role().isRoot();
+    otherRoot = config.otherRoot() == null ? null : links.get(config.otherRoot());
+everyVenue = venues.values().toArray(Venue[]::new);
+ venuesAwake = config.role().isRoot();
   }
 
   private Venue newVenue(Tree tree, Relay relay) {
@@ -160,7 +162,10 @@ final class Trees implements Recovery.Children {
 
   /** Any other message. Null stands for a message that could not be read. */
   void receive(Link sender, @Nullable Message message) {
-    LedgerConfig config = context.config();
+    if (sender.equals(otherRoot) && message instanceof Message.Across across) {
+      everyVenue[0].fromOtherVenue(across); // A root has only one.
+      return;
+    }
     switch (message) {
       case Message.Allowance allowance when find(allowance.tree()) != null ->
           relay(allowance.tree()).fromParent(sender, allowance);
@@ -171,9 +176,6 @@ final class Trees implements Recovery.Children {
       }
       case Message.Mail mail -> mailbox.receive(sender, mail);
       case Message.Probe probe -> lag.receive(sender, probe);
-      case Message.Across across when sender.neighbour().equals(config.otherRoot()) ->
-          venue(config.role() == Role.DEPOSITORY ? Tree.SECURITIES : Tree.CASH)
-              .fromOtherVenue(across);
       case null, default -> context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
     }
   }

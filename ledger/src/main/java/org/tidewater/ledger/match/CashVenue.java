@@ -302,9 +302,9 @@ public final class CashVenue implements Venue {
 
   /** Timers run before each command, so a match that is still here is before its T. */
   private void decide(OpenRecord match, Secret secret, Memo shares) {
-    toSecurities.sendDecided(match, secret, down.memoOf(relay.records().paymentOf(match), match));
-    matcher.settle(
-        match,
+    OpenRecord payment = relay.records().paymentOf(match);
+toSecurities.sendDecided(match, secret, down.memoOf(payment, match));
+ matcher.settle(match, payment,
         secret,
         toSecurities instanceof Bridge.Remote roots
             ? new Receipt.Decision(roots.link().sent(), shares)

@@ -41,6 +41,16 @@ final class Decisions {
       super(rows, slot, WIDTH);
     }
 
+    private Decision(Rows<Void> rows, Stage stage, Tag tag, Proof proof, long refundMillis) {
+      super(rows, WIDTH, Unfilled.ROW);
+      fill(REFUND, refundMillis);
+      fill(STAGE, stage);
+      fill(TAG, tag.bits());
+      fill(PROOF, proof.bits());
+      fill(SECRET, 0, 0, 0, 0);
+      filled(WIDTH);
+    }
+
     /** Of its lock. An attempt that began with READY has none. */
     Tag tag() {
       return new Tag(get(TAG));
@@ -85,12 +95,7 @@ final class Decisions {
       return new Proof(get(PROOF));
     }
 
-    private void fill(Stage stage, Tag tag, Proof proof, long refundMillis) {
-      set(STAGE, stage);
-      set(TAG, tag.bits());
-      set(PROOF, proof.bits());
-      set(REFUND, refundMillis);
-    }
+    
 
     void restoreTag(Tag tag) {
       set(TAG, tag.bits());
@@ -121,8 +126,7 @@ final class Decisions {
   }
 
   Decision begin(OpenRecord record, Stage stage, Tag tag, Proof proof, long refundMillis) {
-    Decision decision = new Decision(rows, rows.add());
-    decision.fill(stage, tag, proof, refundMillis);
+    Decision decision = new Decision(rows, stage, tag, proof, refundMillis);
     record.setDecisionSlot(decision.slot());
     return decision;
   }

@@ -236,8 +236,13 @@ final class Matcher {
   }
 
   void settle(OpenRecord match, Secret secret, Receipt.@Nullable Decision decision) {
+    settle(match, records.paymentOf(match), secret, decision);
+  }
+
+  /** The same, for one who has found the payment already. */
+  void settle(OpenRecord match, OpenRecord payment, Secret secret, Receipt.@Nullable Decision decision) {
     endMatch(match);
-    down.settle(match, secret, decision);
+    down.settle(match, payment, secret, decision);
   }
 
   void refund(@Nullable OpenRecord match) {

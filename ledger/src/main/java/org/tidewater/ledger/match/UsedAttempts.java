@@ -40,14 +40,18 @@ final class UsedAttempts {
       super(rows, slot, WIDTH);
     }
 
+    Member(Rows<Void> rows, HashLock hash, long cutoffMillis) {
+      super(rows, WIDTH, Unfilled.ROW);
+      fill(HASH, hash);
+      fill(CUTOFF, cutoffMillis);
+      filled(WIDTH);
+    }
+
     Attempt attempt() {
       return new Attempt(getHash(HASH), new Cutoff(get(CUTOFF)));
     }
 
-    void fill(HashLock hash, long cutoffMillis) {
-      set(HASH, hash);
-      set(CUTOFF, cutoffMillis);
-    }
+    
 
     boolean is(HashLock hash, long cutoffMillis) {
       return holds(HASH, hash) && get(CUTOFF) == cutoffMillis;
@@ -87,9 +91,7 @@ final class UsedAttempts {
         return false;
       }
     }
-    int slot = second.rows().add();
-    new Member(second.rows(), slot).fill(hash, cutoffMillis);
-    index.add(digest, slot);
+    index.add(digest, new Member(second.rows(), hash, cutoffMillis).slot());
     size++;
     return true;
   }

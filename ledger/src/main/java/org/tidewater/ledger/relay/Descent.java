@@ -144,8 +144,7 @@ public final class Descent {
   }
 
   /** The venue settles a match. The payer first, so that no total is ever above what was issued. */
-  public void settle(OpenRecord match, Secret secret, Receipt.@Nullable Decision decision) {
-    OpenRecord payment = records.paymentOf(match);
+  public void settle(OpenRecord match, OpenRecord payment, Secret secret, Receipt.@Nullable Decision decision) {
     Cause.Proof proof = new Cause.Proof(match.hash(), secret);
     int payer = holders.codeOf(payment);
     settle(payment, proof, Seal.NONE, holders.codeOf(match), decision);

@@ -83,22 +83,25 @@ public final class OpenRecord extends Row {
     super(rows, slot, WIDTH);
   }
 
-  /** From an EXPECT or a LOCK. */
-  void fill(long serial, Holder holder, MessageView message, long digest) {
+  /** Adds the record of an EXPECT or a LOCK. */
+  OpenRecord(Rows<Void> rows, long serial, Holder holder, MessageView message, long digest) {
+    super(rows, WIDTH, Unfilled.ROW);
     knownHash = message.hash();
-    set(HASH, knownHash);
-    set(CUTOFF, message.cutoffMillis());
-    set(DEADLINE, message.deadline().epochMillis());
-    set(STATE, message.direction() == Direction.OUT ? State.OUTGOING : State.EXPECT);
-    set(KIND, message.kind());
-    set(STEPS_UP, message.scope().toByte());
-    set(OWN, !(holder instanceof Child));
-    set(HOLDER, holder.slot());
-    set(INDEX_TAG, digest >>> Integer.SIZE);
-    set(ASSET, message.asset().packed());
-    set(UNITS, message.units());
-    set(SERIAL, serial);
-    setVia(message.via());
+    fill(HASH, knownHash);
+    fill(CUTOFF, message.cutoffMillis());
+    fill(DEADLINE, message.deadline().epochMillis());
+    fill(STATE, message.direction() == Direction.OUT ? State.OUTGOING : State.EXPECT);
+    fill(KIND, message.kind());
+    fill(STEPS_UP, message.scope().toByte());
+    fill(OWN, holder instanceof Child ? 0 : 1);
+    fill(HOLDER, holder.slot());
+    fill(INDEX_TAG, digest >>> Integer.SIZE);
+    fill(ASSET, message.asset().packed());
+    fill(UNITS, message.units());
+    fill(SERIAL, serial);
+    fill(SEAL, 0);
+    fill(VIA, message.via().bits());
+    filled(WIDTH);
   }
 
   /** Greater for a younger record. Only the order is the same at every replica. */

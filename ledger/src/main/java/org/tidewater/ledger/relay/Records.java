@@ -157,8 +157,7 @@ public final class Records {
     if (find(message.hash(), qualifier, digest) != null) {
       return null;
     }
-    OpenRecord record = at(rows.add());
-    record.fill(++lastSerial, holder, message, digest);
+    OpenRecord record = new OpenRecord(rows, ++lastSerial, holder, message, digest);
     index.add(digest, record.slot());
     if (record.isLock()) {
       cutoffs.add(record.cutoffMillis(), 1, 0);

@@ -9,6 +9,11 @@ import org.tidewater.protocol.value.Secret;
  * because a freeze moves the row.
  */
 public abstract class Row implements Fields {
+  /** Asks for a row that is yet to be filled. */
+  protected enum Unfilled {
+    ROW
+  }
+
   private final long[] words;
   private final int start;
   private final int slot;
@@ -30,6 +35,44 @@ public abstract class Row implements Fields {
     this.slot = slot;
     this.checksumAt = start + fieldWords;
     Rows.verify(words, start, fieldWords, sideWords, slot);
+  }
+
+  /**
+   * Adds a row that has no side. Before any other use, {@link #fill} the first field of every word
+   * and any others in their order, and then call {@link #filled}.
+   */
+  protected Row(Rows<?> rows, int fieldWords, Unfilled row) {
+    this.slot = rows.take();
+    this.words = rows.pageOf(slot);
+    this.start = Rows.startOf(slot, fieldWords + 1, 0);
+    this.checksumAt = start + fieldWords;
+  }
+
+  protected final void fill(RowLayout.Field field, long value) {
+    long bits = (value & field.mask()) << field.shift();
+    boolean isFirstInWord = field.mask() << field.shift() < 0;
+    words[start + field.word()] = isFirstInWord ? bits : words[start + field.word()] | bits;
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  protected final void fill(RowLayout.Field field, Enum<?> value) {
+    fill(field, value.ordinal());
+  }
+
+  protected final void fill(RowLayout.Wide field, long word0, long word1, long word2, long word3) {
+    words[start + field.word()] = word0;
+    words[start + field.word() + 1] = word1;
+    words[start + field.word() + 2] = word2;
+    words[start + field.word() + 3] = word3;
+  }
+
+  protected final void fill(RowLayout.Wide field, HashLock hash) {
+    fill(field, hash.word0(), hash.word1(), hash.word2(), hash.word3());
+  }
+
+  /** The width is given again, as a constant. */
+  protected final void filled(int fieldWords) {
+    words[checksumAt] = Rows.checksum(words, start, fieldWords, slot);
   }
 
   /** As its layout has them. */

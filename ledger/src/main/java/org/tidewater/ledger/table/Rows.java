@@ -46,7 +46,8 @@ public final class Rows<A> {
 
   private boolean hasObjects;
 
-  private final BitSet fullPages = new BitSet();
+  /** A bit for each page. */
+  private long[] fullPages = {0};
 
   /** No page before this one has room. */
   private int firstWithRoom;
@@ -70,20 +71,7 @@ public final class Rows<A> {
 
   /** Returns the slot of a new row of zeros. */
   public int add() {
-    int page = fullPages.nextClearBit(firstWithRoom);
-    firstWithRoom = page;
-    if (page == pages.length) {
-      resize(Math.max(1, 2 * page));
-    }
-    if (pages[page].length == 0) {
-      pages[page] = new long[PAGE_ROWS * (sideWords + width)];
-    }
-    int slot = page << PAGE_BITS | Long.numberOfTrailingZeros(~usedIn(page));
-    flip(slot);
-    if (used[2 * page] == -1L) {
-      fullPages.set(page);
-    }
-    size.add(1);
+    int slot = take();
     if (width > 0) {
       long[] words = pageOf(slot);
       Arrays.fill(words, startOf(slot), startOf(slot) + fieldWords, 0);
@@ -92,15 +80,47 @@ public final class Rows<A> {
     return slot;
   }
 
+  /** The same, but the row holds what an earlier one left there. */
+  int take() {
+    int page = withRoom(firstWithRoom);
+    firstWithRoom = page;
+    if (page == pages.length || pages[page].length == 0) {
+      makePage(page);
+    }
+    long before = usedIn(page);
+    long after = before | (before + 1);
+    used[2 * page] = after;
+    used[2 * page + 1] = after;
+    // Pages fill and empty at random, so a branch here would often be mispredicted.
+    fullPages[page >>> PAGE_BITS] |= (long) (Long.bitCount(after) >>> PAGE_BITS) << page;
+    size.add(1);
+    return page << PAGE_BITS | Long.numberOfTrailingZeros(~before);
+  }
+
+  /** The first page from this one on that is not full. */
+  private int withRoom(int from) {
+    int word = from >>> PAGE_BITS;
+    long room = ~fullPages[word] & (-1L << from);
+    while (room == 0) {
+      room = ~fullPages[++word];
+    }
+    return word << PAGE_BITS | Long.numberOfTrailingZeros(room);
+  }
+
+  private void makePage(int page) {
+    if (page == pages.length) {
+      resize(Math.max(1, 2 * page));
+    }
+    pages[page] = new long[PAGE_ROWS * (sideWords + width)];
+  }
+
   /** A handle on the row still reads it until the next row is added. */
   public void remove(int slot) {
     if (!has(slot)) {
       throw new IllegalStateException("a row is removed once");
     }
     int page = slot >>> PAGE_BITS;
-    if (used[2 * page] == -1L) {
-      fullPages.clear(page);
-    }
+    fullPages[page >>> PAGE_BITS] &= ~(1L << page);
     flip(slot);
     firstWithRoom = Math.min(firstWithRoom, page);
     size.add(-1);
@@ -191,7 +211,7 @@ public final class Rows<A> {
   public long touchFree(int count) {
     long sum = 0;
     for (int left = count, page = firstWithRoom; left > 0; page++) {
-      page = fullPages.nextClearBit(page);
+      page = withRoom(page);
       if (page >= pages.length || pages[page].length == 0) {
         break;
       }
@@ -235,10 +255,7 @@ public final class Rows<A> {
   static void verify(long[] page, int start, int fieldWords, int sideWords, int slot) {
     // A row that has been removed may have lost its page.
     if (page.length > 0) {
-      long sum = checksumOfZeros(slot);
-      for (int word = 0; word < fieldWords; word++) {
-        sum += weigh(word, page[start + word]);
-      }
+      long sum = checksum(page, start, fieldWords, slot);
       if (sideWords > 0 && page[start] < 0) {
         for (int word = -sideWords; word < 0; word++) {
           sum += weigh(word, page[start + word]);
@@ -246,6 +263,14 @@ public final class Rows<A> {
       }
       Damage.check(sum == page[start + fieldWords], "a row");
     }
+  }
+
+  static long checksum(long[] page, int start, int fieldWords, int slot) {
+    long sum = checksumOfZeros(slot);
+    for (int word = 0; word < fieldWords; word++) {
+      sum += weigh(word, page[start + word]);
+    }
+    return sum;
   }
 
   /** Linear, so that a write moves the checksum by its difference and mends no earlier damage. */
@@ -272,6 +297,7 @@ public final class Rows<A> {
     objects = Arrays.copyOf(objects, count);
     shared = Arrays.copyOf(shared, count);
     used = Arrays.copyOf(used, 2 * count);
+ fullPages = Arrays.copyOf(fullPages, (count >>> PAGE_BITS) + 1);
     Arrays.fill(pages, before, count, NO_WORDS);
     Arrays.fill(objects, before, count, NO_OBJECTS);
   }
