@@ -41,6 +41,7 @@ import org.tidewater.ledger.listing.LockLister;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.oversight.Proposals;
 import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.partial.PartialPolicies;
 import org.tidewater.ledger.posting.AccountHistory;
 import org.tidewater.ledger.posting.LostSpans;
 import org.tidewater.ledger.posting.Postings;
@@ -371,6 +372,11 @@ public final class Ledger implements StateMachine {
   @Override
   public PausePolicies pausePolicies() {
     return parts.parties.allocator().pauses().policies();
+  }
+
+  @Override
+  public PartialPolicies partialPolicies() {
+    return parts.parties.partialPolicies();
   }
 
   @Override

@@ -35,6 +35,7 @@ import org.tidewater.ledger.view.OpenInstructions.Cursor;
 import org.tidewater.ledger.view.OpenInstructions.Stage;
 import org.tidewater.ledger.view.OpenInstructions.Urgency;
 import org.tidewater.ledger.view.Scan;
+import org.tidewater.protocol.value.Direction;
 
 /**
  * Lists a ledger's open instructions for those who may see it. Each page takes one pass over them,
@@ -98,7 +99,9 @@ public final class OpenWorkLister {
     Predicate<InstructionRow> isRevoked = naming.frozenIsRevoked();
     FreeBalances balances = book.frozenFreeBalances();
     Predicate<InstructionRow> isCovered =
-        row -> balances.covers(requireNonNull(row.order().gives()));
+        row ->
+            balances.covers(
+                requireNonNull(row.order().gives()).totalling(row.units(Direction.OUT)));
     return () -> {
       List<Listed> listed = new ArrayList<>();
       Tally counts = new Tally();
@@ -190,7 +193,7 @@ public final class OpenWorkLister {
       case HELD -> Stage.HELD;
       case SCHEDULED -> Stage.SCHEDULED;
       case PENDING -> Stage.PENDING;
-      case SETTLED, EXPIRED, CANCELLED, IRREGULAR, LOST ->
+      case SETTLED, EXPIRED, CANCELLED, IRREGULAR, LOST, PARTLY_SETTLED ->
           throw new IllegalStateException("not open");
     };
   }
