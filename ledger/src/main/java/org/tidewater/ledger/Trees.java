@@ -58,7 +58,7 @@ final class Trees implements Recovery.Children {
   private final @Nullable Relay securities;
   private final @Nullable Relay cash;
   private final @Nullable Link otherRoot;
- private Venue[] everyVenue;
+  private Venue[] everyVenue;
 
   /** Most institutions seldom trade inside, so their venues' timers are run only after that. */
   private boolean venuesAwake;
@@ -98,8 +98,8 @@ final class Trees implements Recovery.Children {
     securities = relays.get(Tree.SECURITIES);
     cash = relays.get(Tree.CASH);
     otherRoot = config.otherRoot() == null ? null : links.get(config.otherRoot());
-everyVenue = venues.values().toArray(Venue[]::new);
- venuesAwake = config.role().isRoot();
+    everyVenue = venues.values().toArray(Venue[]::new);
+    venuesAwake = config.role().isRoot();
   }
 
   private Venue newVenue(Tree tree, Relay relay) {

@@ -1,14 +1,11 @@
 package org.tidewater.ledger.link;
 
-import org.tidewater.protocol.value.Proof;
-import org.tidewater.protocol.value.Tag;
-import org.tidewater.protocol.value.Memo;
-import org.tidewater.ledger.seal.Seals;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.context.RunningDigest;
+import org.tidewater.ledger.seal.Seals;
 import org.tidewater.ledger.table.CheckedNumber;
 import org.tidewater.ledger.table.Damage;
 import org.tidewater.ledger.table.Frozen;
@@ -21,9 +18,11 @@ import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Hasher;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Memo;
+import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Tree;
-import org.tidewater.protocol.value.Via;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
@@ -68,7 +67,7 @@ public final class Link {
   private final int nameHash;
   private final Outbox outbox;
   private final Sealing sealing;
-private final IntConsumer onMove;
+  private final IntConsumer onMove;
 
   private long acknowledged;
   private long received;
@@ -78,8 +77,14 @@ private final IntConsumer onMove;
   /** Of those two positions, which reads state and neighbours are told. */
   private long checksum;
 
-  Link(LedgerName neighbour, int number, RunningDigest digest, Outbox outbox, Sealing sealing, IntConsumer onMove) {
- this.sealing = sealing;
+  Link(
+      LedgerName neighbour,
+      int number,
+      RunningDigest digest,
+      Outbox outbox,
+      Sealing sealing,
+      IntConsumer onMove) {
+    this.sealing = sealing;
     this.onMove = onMove;
     this.outbox = outbox;
     this.number = number;
@@ -191,7 +196,8 @@ private final IntConsumer onMove;
 
   /** With this ledger's seal, which hides the code of whoever is on the lock's other side. */
   public void sendSettled(Seals.Subject lock, Secret secret, long balance, int other) {
-    sendSettled(lock.asset().tree(), lock.cutoffMillis(), lock.direction(), secret, balance, blank());
+    sendSettled(
+        lock.asset().tree(), lock.cutoffMillis(), lock.direction(), secret, balance, blank());
     sealLast(lock, other);
   }
 

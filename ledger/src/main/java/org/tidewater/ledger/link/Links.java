@@ -1,6 +1,5 @@
 package org.tidewater.ledger.link;
 
-import org.tidewater.ledger.seal.Seals;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.RunningDigest;
+import org.tidewater.ledger.seal.Seals;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.value.LedgerName;
@@ -32,14 +32,14 @@ public final class Links {
   private final IntConsumer onMove = this::noteMove;
   private int[] moves = new int[2];
   private Outbox[] outboxes = new Outbox[2];
-private final Sealing sealing;
-private final Runnable fillBlanks;
-private long backlog;
+  private final Sealing sealing;
+  private final Runnable fillBlanks;
+  private long backlog;
 
   public Links(SortedSet<LedgerName> neighbours, RunningDigest digest, Seals seals) {
- this.digest = digest;
- this.sealing = new Sealing(seals, number -> outboxes[number].array());
-this.fillBlanks = sealing::fill;
+    this.digest = digest;
+    this.sealing = new Sealing(seals, number -> outboxes[number].array());
+    this.fillBlanks = sealing::fill;
     neighbours.forEach(this::add);
   }
 
@@ -52,9 +52,10 @@ this.fillBlanks = sealing::fill;
             added -> {
               unchecked.add(added);
               noteMove(number);
- }, fillBlanks);
- outboxes = number < outboxes.length ? outboxes : Arrays.copyOf(outboxes, 2 * number);
- outboxes[number] = outbox;
+            },
+            fillBlanks);
+    outboxes = number < outboxes.length ? outboxes : Arrays.copyOf(outboxes, 2 * number);
+    outboxes[number] = outbox;
     links.put(neighbour, new Link(neighbour, number, digest, outbox, sealing, onMove));
   }
 

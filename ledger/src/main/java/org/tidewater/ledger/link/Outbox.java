@@ -37,7 +37,7 @@ final class Outbox {
   private final IntConsumer onGrowth;
   private final Consumer<Outbox> onUnchecked;
   private final Runnable fillBlanks;
- private ByteWriter bytes = new ByteWriter();
+  private ByteWriter bytes = new ByteWriter();
 
   /** The first is empty, and stands for the beginning. */
   private int[] runs = new int[FEWEST_RUNS * WIDTH];
@@ -53,8 +53,8 @@ final class Outbox {
   private final CheckedNumber spent = new CheckedNumber();
 
   /** {@code fillBlanks} completes the messages that have been added. */
-Outbox(IntConsumer onGrowth, Consumer<Outbox> onUnchecked, Runnable fillBlanks) {
- this.fillBlanks = fillBlanks;
+  Outbox(IntConsumer onGrowth, Consumer<Outbox> onUnchecked, Runnable fillBlanks) {
+    this.fillBlanks = fillBlanks;
     this.onUnchecked = onUnchecked;
     this.onGrowth = onGrowth;
   }
@@ -106,7 +106,7 @@ Outbox(IntConsumer onGrowth, Consumer<Outbox> onUnchecked, Runnable fillBlanks) 
       return;
     }
     fillBlanks.run();
-if (++lastRun * WIDTH == runs.length) {
+    if (++lastRun * WIDTH == runs.length) {
       runs = Arrays.copyOf(runs, 2 * runs.length);
     }
     runs[lastRun * WIDTH + MESSAGES] = count.asInt();
@@ -168,7 +168,7 @@ if (++lastRun * WIDTH == runs.length) {
 
   void drop(int oldest) {
     fillBlanks.run();
-onGrowth.accept(-oldest);
+    onGrowth.accept(-oldest);
     spent.add(oldest);
     if (spent.asInt() == count.asInt()) {
       clear();

@@ -1,13 +1,13 @@
 package org.tidewater.ledger.match;
 
-import org.tidewater.protocol.value.Secret;
-import org.tidewater.protocol.value.Tag;
-import org.tidewater.ledger.seal.Seals;
-import org.tidewater.ledger.relay.OpenRecord;
 import java.util.function.Consumer;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.relay.OpenRecord;
+import org.tidewater.ledger.seal.Seals;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
 
 /** The FIFO way from one venue to the other: the roots' link, or a call inside an institution. */
 public interface Bridge {

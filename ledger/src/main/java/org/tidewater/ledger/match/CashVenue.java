@@ -303,8 +303,10 @@ public final class CashVenue implements Venue {
   /** Timers run before each command, so a match that is still here is before its T. */
   private void decide(OpenRecord match, Secret secret, Memo shares) {
     OpenRecord payment = relay.records().paymentOf(match);
-toSecurities.sendDecided(match, secret, down.memoOf(payment, match));
- matcher.settle(match, payment,
+    toSecurities.sendDecided(match, secret, down.memoOf(payment, match));
+    matcher.settle(
+        match,
+        payment,
         secret,
         toSecurities instanceof Bridge.Remote roots
             ? new Receipt.Decision(roots.link().sent(), shares)

@@ -95,8 +95,6 @@ final class Decisions {
       return new Proof(get(PROOF));
     }
 
-    
-
     void restoreTag(Tag tag) {
       set(TAG, tag.bits());
     }

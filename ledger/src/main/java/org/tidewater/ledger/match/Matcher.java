@@ -240,7 +240,8 @@ final class Matcher {
   }
 
   /** The same, for one who has found the payment already. */
-  void settle(OpenRecord match, OpenRecord payment, Secret secret, Receipt.@Nullable Decision decision) {
+  void settle(
+      OpenRecord match, OpenRecord payment, Secret secret, Receipt.@Nullable Decision decision) {
     endMatch(match);
     down.settle(match, payment, secret, decision);
   }

@@ -51,8 +51,6 @@ final class UsedAttempts {
       return new Attempt(getHash(HASH), new Cutoff(get(CUTOFF)));
     }
 
-    
-
     boolean is(HashLock hash, long cutoffMillis) {
       return holds(HASH, hash) && get(CUTOFF) == cutoffMillis;
     }

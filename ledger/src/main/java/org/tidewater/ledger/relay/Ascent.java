@@ -14,7 +14,6 @@ import org.tidewater.ledger.view.RecentPeak;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageView;
 import org.tidewater.protocol.value.Direction;
-import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.value.Via;
 
@@ -163,7 +162,12 @@ final class Ascent {
 
   Via viaOf(OpenRecord record) {
     return record.isPayment() || hasViaOfExpects()
-        ? context.seals().via(codeInVia(holders.of(record), record), record.hash(), record.isPayment() ? record.cutoffMillis() : 0)
+        ? context
+            .seals()
+            .via(
+                codeInVia(holders.of(record), record),
+                record.hash(),
+                record.isPayment() ? record.cutoffMillis() : 0)
         : Via.NONE;
   }
 

@@ -5,7 +5,6 @@ import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.context.Context;
-import org.tidewater.ledger.seal.Seals;
 import org.tidewater.ledger.table.CheckedNumber;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Cutoff;
@@ -22,7 +21,7 @@ final class Bookkeeper {
   private final Book book;
   private final Gate gate;
   private final boolean isFund;
-private final boolean makesSeals;
+  private final boolean makesSeals;
   private final CheckedNumber settled = new CheckedNumber();
   private final CheckedNumber refunded = new CheckedNumber();
 
@@ -30,7 +29,7 @@ private final boolean makesSeals;
     this.context = context;
     this.book = book;
     this.gate = gate;
-this.makesSeals = !context.config().role().isHub();
+    this.makesSeals = !context.config().role().isHub();
     this.isFund = context.config().isFund();
   }
 

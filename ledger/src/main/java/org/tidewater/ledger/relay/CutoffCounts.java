@@ -16,13 +16,13 @@ final class CutoffCounts {
   private static final int WIDTH = 3;
 
   /**
-   * Each cut-off plus one, so that zero is a free slot, then its locks above its answered ones, and the
- * sum of those two words. One with no lock stays until a rebuild.
+   * Each cut-off plus one, so that zero is a free slot, then its locks above its answered ones, and
+   * the sum of those two words. One with no lock stays until a rebuild.
    */
   private long[] words = new long[WIDTH * FEWEST_SLOTS];
 
   private int slots = FEWEST_SLOTS;
-private int used;
+  private int used;
 
   void add(long cutoffMillis, int moreLocks, int moreAnswered) {
     add(cutoffMillis + 1, ((long) moreLocks << Integer.SIZE) + moreAnswered);
@@ -44,7 +44,9 @@ private int used;
 
   private int findOrMake(long key) {
     int at = home(key);
-    for (long found; (found = get(words, at, KEY)) != key; at = at + WIDTH == words.length ? 0 : at + WIDTH) {
+    for (long found;
+        (found = get(words, at, KEY)) != key;
+        at = at + WIDTH == words.length ? 0 : at + WIDTH) {
       if (found == 0 && used == slots / 2) {
         rebuild();
         return findOrMake(key);
@@ -70,7 +72,7 @@ private int used;
       live += get(old, at, COUNTS) != 0 ? 1 : 0;
     }
     slots = Math.max(FEWEST_SLOTS, Integer.highestOneBit(live) * 8);
-words = new long[WIDTH * slots];
+    words = new long[WIDTH * slots];
     used = 0;
     for (int at = 0; at < old.length; at += WIDTH) {
       if (get(old, at, COUNTS) != 0) {
@@ -92,9 +94,7 @@ words = new long[WIDTH * slots];
     long earliest = Long.MAX_VALUE;
     for (int at = 0; at < words.length; at += WIDTH) {
       earliest =
-          (int) get(words, at, COUNTS) > 0
-              ? Math.min(earliest, get(words, at, KEY) - 1)
-              : earliest;
+          (int) get(words, at, COUNTS) > 0 ? Math.min(earliest, get(words, at, KEY) - 1) : earliest;
     }
     return earliest;
   }

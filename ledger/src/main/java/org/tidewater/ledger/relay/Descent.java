@@ -16,7 +16,6 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Kind;
-import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Secret;
@@ -144,7 +143,8 @@ public final class Descent {
   }
 
   /** The venue settles a match. The payer first, so that no total is ever above what was issued. */
-  public void settle(OpenRecord match, OpenRecord payment, Secret secret, Receipt.@Nullable Decision decision) {
+  public void settle(
+      OpenRecord match, OpenRecord payment, Secret secret, Receipt.@Nullable Decision decision) {
     Cause.Proof proof = new Cause.Proof(match.hash(), secret);
     int payer = holders.codeOf(payment);
     settle(payment, proof, Seal.NONE, holders.codeOf(match), decision);

@@ -1,7 +1,7 @@
 package org.tidewater.ledger.relay;
 
-import org.tidewater.ledger.seal.Seals;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.seal.Seals;
 import org.tidewater.ledger.table.Row;
 import org.tidewater.ledger.table.RowLayout;
 import org.tidewater.ledger.table.RowLayout.Field;
@@ -319,7 +319,8 @@ public final class OpenRecord extends Row {
 
   /** What a seal says of this lock, at this position on the link to the child with this code. */
   Seals.Subject subject(int child, long position) {
-    return new Seals.Subject(child, position, hash(), cutoffMillis(), kind(), direction(), asset(), units());
+    return new Seals.Subject(
+        child, position, hash(), cutoffMillis(), kind(), direction(), asset(), units());
   }
 
   public Terms terms() {

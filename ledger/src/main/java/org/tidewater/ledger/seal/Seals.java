@@ -2,12 +2,10 @@ package org.tidewater.ledger.seal;
 
 import static java.util.Objects.requireNonNull;
 
-import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.util.Optional;
 import java.util.OptionalInt;
 import javax.crypto.Cipher;
-import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.ClientId;
@@ -29,13 +27,12 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Makes and reads a ledger's {@link Via}s, {@link Seal}s and {@link Memo}s. Until its key is logged
- * it makes none. Here each is made alone; messages get theirs in batches, from {@link Masks} and {@link Macs}.
+ * it makes none. Here each is made alone; messages get theirs in batches, from {@link Masks} and
+ * {@link Macs}.
  */
 public final class Seals {
   /** In place of a link position, in the seal of a LOCKED. */
   public static final long OF_LOCKED = 0;
-
-  
 
   private static final byte OF_ENTROPY = 4;
   private static final byte OF_A_DECOY = 5;
@@ -52,10 +49,25 @@ public final class Seals {
 
   /** What a seal vouches for: this lock, at this position on the link to this child. */
   public record Subject(
-      int child, long position, HashLock hash, long cutoffMillis, Kind kind, Direction direction, Asset asset, long units) {
+      int child,
+      long position,
+      HashLock hash,
+      long cutoffMillis,
+      Kind kind,
+      Direction direction,
+      Asset asset,
+      long units) {
     public Subject(
         int child, long position, Attempt attempt, Kind kind, Direction direction, Leg leg) {
-      this(child, position, attempt.hash(), attempt.cutoff().epochMillis(), kind, direction, leg.asset(), leg.amount().units());
+      this(
+          child,
+          position,
+          attempt.hash(),
+          attempt.cutoff().epochMillis(),
+          kind,
+          direction,
+          leg.asset(),
+          leg.amount().units());
     }
   }
 
@@ -141,7 +153,8 @@ public final class Seals {
     if (masks == null || !via.isPresent()) {
       return HolderCode.UNKNOWN;
     }
-    masks.setVia(0, attempt.hash(), direction == Direction.OUT ? attempt.cutoff().epochMillis() : 0);
+    masks.setVia(
+        0, attempt.hash(), direction == Direction.OUT ? attempt.cutoff().epochMillis() : 0);
     masks.compute(1);
     return masks.holderOf(0, via.bits());
   }

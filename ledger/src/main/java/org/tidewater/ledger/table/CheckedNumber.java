@@ -33,7 +33,7 @@ public final class CheckedNumber {
   /** Returns the sum. */
   public long add(long more) {
     value = Math.addExact(value, more);
-negative -= more;
-return get();
+    negative -= more;
+    return get();
   }
 }

@@ -3,7 +3,6 @@ package org.tidewater.ledger.table;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -297,7 +296,7 @@ public final class Rows<A> {
     objects = Arrays.copyOf(objects, count);
     shared = Arrays.copyOf(shared, count);
     used = Arrays.copyOf(used, 2 * count);
- fullPages = Arrays.copyOf(fullPages, (count >>> PAGE_BITS) + 1);
+    fullPages = Arrays.copyOf(fullPages, (count >>> PAGE_BITS) + 1);
     Arrays.fill(pages, before, count, NO_WORDS);
     Arrays.fill(objects, before, count, NO_OBJECTS);
   }

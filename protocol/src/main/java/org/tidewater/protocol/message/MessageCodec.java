@@ -90,7 +90,8 @@ public final class MessageCodec {
       case Unwanted m -> m.hash().write(out.writeByte(3));
       case Ready m -> m.attempt().write(out.writeByte(4));
       case Message.Matched m ->
-          writeMatched(m.attempt().hash(), m.attempt().cutoff().epochMillis(), m.tag(), m.memo(), out);
+          writeMatched(
+              m.attempt().hash(), m.attempt().cutoff().epochMillis(), m.tag(), m.memo(), out);
       case Locked m ->
           writeLocked(
               m.tree(),
@@ -224,7 +225,8 @@ public final class MessageCodec {
     }
   }
 
-  public static void writeMatched(HashLock hash, long cutoffMillis, Tag tag, Memo memo, ByteWriter out) {
+  public static void writeMatched(
+      HashLock hash, long cutoffMillis, Tag tag, Memo memo, ByteWriter out) {
     int at = begin(20, 49, memo.isPresent() ? Memo.BYTES : 0, out);
     byte[] bytes = out.array();
     hash.put(bytes, at + 1);
@@ -291,8 +293,6 @@ public final class MessageCodec {
       via.write(out);
     }
   }
-
-  
 
   /** Throws {@link MalformedException} for anything but a valid message. */
   public static Message read(ByteReader in) {

@@ -98,8 +98,8 @@ public final class MessageRun extends AbstractList<Message> {
   }
 
   /**
-   * Checks and hashes every message now, so that {@link Decoder#decodeInto} need not. Any one thread may
-   * call it before it hands the run over.
+   * Checks and hashes every message now, so that {@link Decoder#decodeInto} need not. Any one
+   * thread may call it before it hands the run over.
    */
   public void decodeAhead(Hasher hasher) {
     Decoded all = new Decoded(new MessageView[size], new Message[size]);
@@ -166,8 +166,8 @@ public final class MessageRun extends AbstractList<Message> {
 
     private int advance() {
       int from = at;
- taken++;
- at += MessageCodec.bytesOf(bytes[from]);
+      taken++;
+      at += MessageCodec.bytesOf(bytes[from]);
       return from;
     }
   }

@@ -236,11 +236,11 @@ public final class MessageView {
   }
 
   /**
-   * Writes one that goes up as the parent is to see it: one step nearer, and with room for a
- * via if it is to have one. Returns a sum of all its bytes as it came, but its mark.
+   * Writes one that goes up as the parent is to see it: one step nearer, and with room for a via if
+   * it is to have one. Returns a sum of all its bytes as it came, but its mark.
    */
   public long writeForParent(boolean hasVia, ByteWriter out) {
- int at = out.extend(layout.end + (hasVia ? Integer.BYTES : 0));
+    int at = out.extend(layout.end + (hasVia ? Integer.BYTES : 0));
     byte[] copy = out.array();
     int last = layout.end - Long.BYTES;
     long sum = copyWord(last, copy, at);
@@ -251,7 +251,7 @@ public final class MessageView {
     if (layout.terms != Layout.ABSENT && scope().isInternal()) {
       copy[at + layout.terms + Layout.SCOPE] = scope().atParent().toByte();
     }
-    
+
     return sum;
   }
 

@@ -194,7 +194,8 @@ public final class ByteWriter {
     INT.set(bytes, at, value);
   }
 
-  public static void putLongs(byte[] bytes, int at, long first, long second, long third, long fourth) {
+  public static void putLongs(
+      byte[] bytes, int at, long first, long second, long third, long fourth) {
     putLong(bytes, at, first);
     putLong(bytes, at + Long.BYTES, second);
     putLong(bytes, at + 2 * Long.BYTES, third);
@@ -207,7 +208,7 @@ public final class ByteWriter {
       return writeLong(first).writeLong(second).writeLong(third).writeLong(fourth);
     }
     int at = extend(4 * Long.BYTES);
-putLongs(bytes, at, first, second, third, fourth);
+    putLongs(bytes, at, first, second, third, fourth);
     return this;
   }
 
