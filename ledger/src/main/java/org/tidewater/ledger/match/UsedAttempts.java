@@ -40,13 +40,15 @@ final class UsedAttempts {
       super(rows, slot, WIDTH);
     }
 
-    Attempt attempt() {
-      return new Attempt(getHash(HASH), new Cutoff(get(CUTOFF)));
+    Member(Rows<Void> rows, HashLock hash, long cutoffMillis) {
+      super(rows, WIDTH, Unfilled.ROW);
+      fill(HASH, hash);
+      fill(CUTOFF, cutoffMillis);
+      filled(WIDTH);
     }
 
-    void fill(HashLock hash, long cutoffMillis) {
-      set(HASH, hash);
-      set(CUTOFF, cutoffMillis);
+    Attempt attempt() {
+      return new Attempt(getHash(HASH), new Cutoff(get(CUTOFF)));
     }
 
     boolean is(HashLock hash, long cutoffMillis) {
@@ -87,9 +89,7 @@ final class UsedAttempts {
         return false;
       }
     }
-    int slot = second.rows().add();
-    new Member(second.rows(), slot).fill(hash, cutoffMillis);
-    index.add(digest, slot);
+    index.add(digest, new Member(second.rows(), hash, cutoffMillis).slot());
     size++;
     return true;
   }
