@@ -1,5 +1,6 @@
 package org.tidewater.cli;
 
+import org.tidewater.cli.client.ReallocateCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
@@ -123,6 +124,7 @@ final class Commands {
                   ChangesCommand.class,
                   HoldCommand.class,
                   ReleaseCommand.class,
+                  ReallocateCommand.class,
                   PrioritiseCommand.class,
                   CancelCommand.class,
                   SendCommand.class,

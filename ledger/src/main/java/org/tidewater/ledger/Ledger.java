@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.liquidity.Pauses;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -374,6 +375,11 @@ public final class Ledger implements StateMachine {
   }
 
   @Override
+  public Pauses.WhenAllShort pausesWhenAllShort(@Nullable AccountPath account) {
+    return parts.parties.allocator().pauses().whenAllShort(account);
+  }
+
+  @Override
   public Directory directory() {
     return parts.counterparties.directory();
   }
@@ -406,11 +412,13 @@ public final class Ledger implements StateMachine {
       return explain(client, brief, viewer);
     }
     Instruction whole = parts.reception.lookUp(client, brief.reference(), Abridgement.NONE);
-    if (whole != null && Objects.equals(whole.hash(), brief.hash())) {
+    if (whole == null || !viewer.covers(whole.order())) {
+      return null;
+    } else if (Objects.equals(whole.hash(), brief.hash())) {
       return explain(client, brief.withOrder(whole.order()), viewer);
     }
     // One by name changes its hash as it is matched or amended.
-    return whole != null && brief.match() != null && !brief.status().isFinal()
+    return brief.match() != null && !brief.status().isFinal()
         ? explain(client, whole, viewer)
         : null;
   }

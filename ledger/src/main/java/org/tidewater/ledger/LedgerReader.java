@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.liquidity.Pauses;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -196,6 +197,8 @@ public interface LedgerReader {
   Supplier<Map<ClientId, List<Instruction>>> waitingParts();
 
   PausePolicies pausePolicies();
+
+  Pauses.WhenAllShort pausesWhenAllShort(@Nullable AccountPath account);
 
   /** Any thread may ask. */
   Rulebook rulebook();

@@ -61,14 +61,18 @@ final class Orders {
     assertThat(receiver.status()).isEqualTo(SETTLED);
   }
 
-  /** From then on every short instruction there pauses. */
+  /** From then on every short instruction on its main account pauses. */
   static void giveADesk(TestNetwork net, String ledger) {
+    giveADesk(net, ledger, MAIN);
+  }
+
+  static void giveADesk(TestNetwork net, String ledger, AccountPath top) {
     Grant desk =
         new Grant(
             new CredentialName("desk"),
             new ClientId("desk"),
             Rights.TRADER,
-            new Subtree(MAIN),
+            new Subtree(top),
             "1".repeat(64));
     net.apply(ledger, new Access.Issue(desk));
   }

@@ -1,5 +1,8 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.liquidity.Pauses.WhenAllShort;
+import org.tidewater.ledger.command.CredentialName;
+import org.tidewater.ledger.command.Access;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -401,6 +404,49 @@ class PauseTest {
     Handle sale = sale(2 * PLENTY);
     net.fund("alpha", SHARE, 2 * PLENTY);
     assertPauses(sale);
+  }
+
+  @Test
+  void butNotOnceThatCredentialIsRevoked() {
+    Orders.giveADesk(net, "alpha");
+    net.apply("alpha", new Access.Revoke(new CredentialName("desk")));
+    assertGoesAtOnceIfAllWasShort();
+  }
+
+  @Test
+  void norForADeskThatSeesNoAccountOfTheTrade() {
+    Orders.giveADesk(net, "alpha", RESERVE);
+    assertThat(net.ledgers.get("alpha").pausesWhenAllShort(RESERVE)).isEqualTo(WhenAllShort.ALWAYS);
+    assertThat(net.ledgers.get("alpha").pausesWhenAllShort(MAIN)).isEqualTo(WhenAllShort.WITH_A_DESK);
+    assertGoesAtOnceIfAllWasShort();
+  }
+
+  @Test
+  void aDeskThatSeesOnlyItsProceedsArriveCountsToo() {
+    Orders.giveADesk(net, "alpha");
+    Split shares = Split.of(SHARE, new Amount(2 * PLENTY), RESERVE);
+    Handle sale = sale(shares, 60_000);
+    Orders.fund(net, "alpha", shares);
+    assertPauses(sale);
+  }
+
+  @Test
+  void aDeskThatMayKnowCausesNoneButTheParentStillLearnsNothing() {
+    Orders.giveADesk(net, "alpha");
+    setPolicy(MAIN.value(), PausePolicy.OUTSIDERS);
+    assertThat(net.ledgers.get("alpha").pausesWhenAllShort(MAIN)).isEqualTo(WhenAllShort.NEVER);
+    assertGoesAtOnceIfAllWasShort();
+
+    Handle sale = sale(100);
+    net.fund("alpha", SHARE, 100);
+    assertPauses(sale);
+  }
+
+  private void assertGoesAtOnceIfAllWasShort() {
+    net.restoreTwin("alpha");
+    Handle sale = sale(2 * PLENTY);
+    net.fund("alpha", SHARE, 2 * PLENTY);
+    assertThat(sale.status()).isEqualTo(SETTLED);
   }
 
   @Test

@@ -86,6 +86,10 @@ public enum InstructionField {
       Form.NUMBER,
       InstructionRequest::amendment,
       "By name: 1 replaces the terms of the unmatched instruction with this reference, 2 replaces those, and so on."),
+  REALLOCATION(
+      Form.NUMBER,
+      InstructionRequest::reallocation,
+      "1 gives the open instruction with this reference these accounts, 2 replaces those, and so on. It may be matched. Every other term must be as it is now."),
   ACCRUED_INTEREST(
       Form.DECIMAL,
       InstructionRequest::accruedInterest,

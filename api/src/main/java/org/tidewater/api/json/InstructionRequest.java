@@ -40,6 +40,7 @@ public record InstructionRequest(
     @Nullable String tradeDate,
     @Nullable String allegement,
     @Nullable Integer amendment,
+    @Nullable Integer reallocation,
     @Nullable String accruedInterest) {
 
   /** Which way the securities go, or a cash payment's cash. */
@@ -78,6 +79,7 @@ public record InstructionRequest(
         (String) values.apply(InstructionField.TRADE_DATE),
         (String) values.apply(InstructionField.ALLEGEMENT),
         (Integer) values.apply(InstructionField.AMENDMENT),
+        (Integer) values.apply(InstructionField.REALLOCATION),
         (String) values.apply(InstructionField.ACCRUED_INTEREST));
   }
 
@@ -103,7 +105,13 @@ public record InstructionRequest(
   /** The same terms as their next amendment. Change them with {@link #with}, and instruct it. */
   public InstructionRequest amended() {
     return with(InstructionField.AMENDMENT, amendment == null ? 1 : amendment + 1)
-        .with(InstructionField.ALLEGEMENT, null);
+        .with(InstructionField.ALLEGEMENT, null)
+        .with(InstructionField.REALLOCATION, null);
+  }
+
+  /** The same terms as their next reallocation. Change the accounts, and instruct it. */
+  public InstructionRequest reallocated() {
+    return with(InstructionField.REALLOCATION, reallocation == null ? 1 : reallocation + 1);
   }
 
   public static Builder deliver(String reference, Instant deadline) {
@@ -141,6 +149,7 @@ public record InstructionRequest(
     private @Nullable String tradeDate;
     private @Nullable String allegement;
     private int amendment;
+    private int reallocation;
     private @Nullable String accruedInterest;
 
     private Builder(String reference, Side side, Instant deadline) {
@@ -230,6 +239,11 @@ public record InstructionRequest(
       return this;
     }
 
+    public Builder reallocation(int number) {
+      this.reallocation = number;
+      return this;
+    }
+
     /** The part of the cash leg that is accrued interest. */
     public Builder accruedInterest(Asset currency, long units) {
       this.accruedInterest = units == 0 ? null : Decimals.format(currency, units);
@@ -261,6 +275,7 @@ public record InstructionRequest(
           tradeDate,
           allegement,
           amendment == 0 ? null : amendment,
+          reallocation == 0 ? null : reallocation,
           accruedInterest);
     }
 

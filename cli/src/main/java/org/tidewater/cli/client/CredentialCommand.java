@@ -1,5 +1,6 @@
 package org.tidewater.cli.client;
 
+import org.tidewater.api.json.PauseSettings;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -113,6 +114,7 @@ public final class CredentialCommand {
     private IssuedCredential issueAfresh(LedgerClient client) throws IOException {
       Path pending = file.toAbsolutePath().resolveSibling(file.getFileName() + ".pending");
       boolean again = Files.exists(pending);
+      warnOfPauses(client);
       ClientProfile own = readProfile();
       ClientProfile earlier = again ? ClientProfile.read(pending) : null;
       // An earlier try lends its token, but not its addresses, which may be why it failed.
@@ -138,6 +140,25 @@ public final class CredentialCommand {
           note("A token that was refused stays so. To try with a new one, give --out a new file.");
         }
         throw e;
+      }
+    }
+
+    private void warnOfPauses(LedgerClient client) {
+      if (account == null) {
+        return;
+      }
+      // The issue itself reports whatever is wrong with the account or the ledger.
+      PauseSettings settings = client.operator().pause(account).exceptionally(_ -> null).join();
+      if (settings != null
+          && settings.whenLedgerShort() == PauseSettings.WhenLedgerShort.WITH_A_DESK) {
+        note(
+            ("While this credential is valid, a short trade in %s pauses once it is funded, for up to %s,"
+                    + " even if the whole ledger was short. Its holder could otherwise work out what the"
+                    + " other accounts hold. If it may know that, run: pause-policy --account %s --set outsiders")
+                .formatted(
+                    account,
+                    settings.policy() == PauseSettings.Policy.MINUTE ? "a minute" : "an hour",
+                    account));
       }
     }
 

@@ -23,6 +23,7 @@ public final class PauseCommand extends ProcedureCommand {
 
   private enum Choice {
     FULL,
+    OUTSIDERS,
     MINUTE,
     OFF,
     INHERIT
@@ -38,7 +39,7 @@ public final class PauseCommand extends ProcedureCommand {
       names = "--set",
       paramLabel = "POLICY",
       description =
-          "One of full (up to an hour), minute, off, and inherit to follow the group above again.")
+          "One of full (up to an hour), outsiders (the same, but none for the sake of desks), minute, off, and inherit to follow the group above again.")
   private @Nullable Choice choice;
 
   @Override
@@ -52,7 +53,7 @@ public final class PauseCommand extends ProcedureCommand {
     StringBuilder text = new StringBuilder();
     for (PauseSettings.Setting own : settings.subtrees()) {
       text.append(
-          "%-7s %s%n"
+          "%-9s %s%n"
               .formatted(
                   Json.name(requireNonNull(own.policy())),
                   requireNonNullElse(own.account(), WHOLE)));

@@ -77,8 +77,8 @@ class ByNameTest {
   @Test
   void aDeskIsNotToldWithWhomOthersTrade() {
     Path desk = folder.resolve("onlooker.json");
-    live.succeed(
-        "credential issue onlooker --role reader --account other --ledger alder --out " + desk);
+    String issue = "credential issue onlooker --role reader --account other --ledger alder --out ";
+    assertThat(live.run(issue + desk).toString()).contains("pauses once it is funded", "outsiders");
     live.succeed(buy("watched", 1, "77.00"));
     live.succeed(sell("watched", 1, "77.00") + " --wait");
 
@@ -103,6 +103,45 @@ class ByNameTest {
         .filteredOn(event -> event.reference().equals("close"))
         .map(Outcome::matching)
         .containsExactly(Matching.MATCHED);
+  }
+
+  @Test
+  void aMatchedBlockWithOneShortFundIsReallocatedByCommandAndByFile() throws Exception {
+    live.succeed("open --ledger birch block/empty block/other");
+    String terms = " --isin " + LiveNetwork.SHARES + " --currency USD --counterparty alder";
+    live.succeed(
+        "instruct --ledger birch --reference block --side buy --hold --deadline 10m"
+            + terms
+            + " --allocate %s=40 --allocate block/empty=7".formatted(ACCOUNT)
+            + " --allocate-cash %s=400 --allocate-cash block/empty=70".formatted(ACCOUNT));
+    live.succeed(sell("block", 47, "470.00"));
+    LiveNetwork.await(
+        "a match", () -> live.client(BIRCH).lookUp("block").join().matching() == Matching.MATCHED);
+
+    String replace = "reallocate --ledger birch block --replace block/empty=block/other";
+    live.succeed(replace);
+    live.succeed(replace);
+    InstructionRequest now = live.client(BIRCH).lookUp("block").join().instruction();
+    assertThat(now.reallocation()).isEqualTo(1);
+    assertThat(now.cashAllocations().getLast().account()).isEqualTo("block/other");
+    assertThat(live.fail("amend --ledger birch block --account " + ACCOUNT + " --cash-account " + ACCOUNT))
+        .contains("already_matched", "reallocation");
+
+    String row = "block,buy,%s,USD,%s,alder,true,2,true,".formatted(LiveNetwork.SHARES, now.deadline());
+    Path file =
+        Files.writeString(
+            folder.resolve("block.csv"),
+            "reference,side,isin,currency,deadline,counterparty,hold,reallocation,block,"
+                + "securities_account,cash_account,quantity,amount\n"
+                + row + "block/other," + ACCOUNT + ",7,70.00\n"
+                + row + ACCOUNT + "," + ACCOUNT + ",40,400.00\n");
+    live.succeed("instruct --ledger birch " + file);
+    live.succeed("release --ledger birch block");
+
+    LiveNetwork.await(
+        "it settles", () -> live.client(BIRCH).lookUp("block").join().status().isFinal());
+    assertThat(live.succeed("balances --ledger birch --account block/other"))
+        .containsPattern(LiveNetwork.SHARES + " +7\\b");
   }
 
   @Test

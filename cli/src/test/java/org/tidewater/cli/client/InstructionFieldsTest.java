@@ -85,6 +85,7 @@ class InstructionFieldsTest {
         .tradeDate("2031-03-17")
         .allegement("12")
         .amendment(3)
+        .reallocation(2)
         .accruedInterest(CASH, 12_34);
   }
 
@@ -203,7 +204,7 @@ class InstructionFieldsTest {
     for (InstructionField field : given(PLAIN)) {
       if (field != InstructionField.SIDE) {
         assertThat(console("index.html")).contains("name=\"" + field.title() + "\"");
-        assertThat(console("instruct.js")).containsPattern("('|typed\\.)" + field.title() + "\\b");
+        assertThat(console("instruct.js") + console("reallocation.js")).containsPattern("('|typed\\.)" + field.title() + "\\b");
       }
     }
   }

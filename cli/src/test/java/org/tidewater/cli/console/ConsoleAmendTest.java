@@ -92,6 +92,31 @@ class ConsoleAmendTest extends ConsoleFixture {
   }
 
   @Test
+  void changeAccountsMakesABlockOfOneThatHasATicket() {
+    fund(ALDER, "split/main");
+    InstructionRequest sale =
+        byName("split")
+            .with(InstructionField.BY_NAME, null)
+            .with(InstructionField.COMMON_ID, null);
+    String ticket = colleague.instruct(sale).join().ticket();
+    show("split");
+    browser.click("#detail", "Change accounts");
+    browser.fill("#reallocate", "securities_account", "split/main=3", "cash_account", "split/main");
+    browser.click("#reallocate", "Change accounts");
+    browser.sees("#reallocate .problem", "the allocations add up to 3");
+
+    browser.fill(
+        "#reallocate", "securities_account", "split/main=3 " + LiveNetwork.ACCOUNT + "=7");
+    browser.click("#reallocate", "Change accounts");
+
+    browser.sees("#detail", "split/main");
+    InstructionState state = stateOf("split");
+    assertThat(state.ticket()).isEqualTo(ticket);
+    assertThat(state.instruction().reallocation()).isEqualTo(1);
+    assertThat(state.instruction().securitiesAllocations()).hasSize(2);
+  }
+
+  @Test
   void untickingHoldReleasesIt() {
     openAmend(held("unticked"));
     browser.find("#instruct [name=hold]").click();

@@ -117,7 +117,7 @@ final class ColumnSynonyms {
       case PARTY -> "own party, our name, our bic, our lei";
       // A plain "Trade ID" is as often the desk's own, which would stop every match.
       case COMMON_ID -> "common trade id, common ref, common reference, CmonId";
-      case TICKET, INTERNAL, BY_NAME, TRADE_DATE, ALLEGEMENT, AMENDMENT, ACCRUED_INTEREST, BLOCK ->
+      case TICKET, INTERNAL, BY_NAME, TRADE_DATE, ALLEGEMENT, AMENDMENT, REALLOCATION, ACCRUED_INTEREST, BLOCK ->
           "";
     };
   }

@@ -245,7 +245,7 @@ final class CsvInstructions {
   private static String meant(Column column, String cell, boolean isOfWorksheet) {
     if (column == Column.COMMON_ID) {
       return CommonIds.fromCell(cell);
-    } else if (column == Column.AMENDMENT && cell.equals("0")) {
+    } else if ((column == Column.AMENDMENT || column == Column.REALLOCATION) && cell.equals("0")) {
       return ""; // The first version, which is all that one by ticket has.
     }
     return isOfWorksheet ? Cells.unguarded(cell) : cell;
@@ -277,7 +277,7 @@ final class CsvInstructions {
                   rules);
       case PARTY, COUNTERPARTY -> Words::name;
       case PRIORITY, INTERNAL -> Words::digit;
-      case AMENDMENT -> Words::count;
+      case AMENDMENT, REALLOCATION -> Words::count;
       case HOLD, BY_NAME, BLOCK -> Words::flag;
     };
   }

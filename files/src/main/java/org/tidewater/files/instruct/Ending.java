@@ -127,7 +127,7 @@ final class Ending {
           !layout.text(row, Column.COUNTERPARTY).isEmpty()
               && ENDS_IN_ONE_DIGIT.matcher(layout.tradeDate(row.getFields())).find();
       case SETTLEMENT_DATE -> cell.isEmpty() || dateMayGoOn(cell, isShort);
-      case PRIORITY, INTERNAL, HOLD, BY_NAME, ALLEGEMENT, AMENDMENT, BLOCK -> cell.isEmpty();
+      case PRIORITY, INTERNAL, HOLD, BY_NAME, ALLEGEMENT, AMENDMENT, REALLOCATION, BLOCK -> cell.isEmpty();
     };
   }
 

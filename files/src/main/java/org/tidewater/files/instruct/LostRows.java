@@ -30,7 +30,7 @@ public final class LostRows {
   private static final List<InstructionField> FIELDS =
       Stream.of(InstructionField.values())
           .filter(field -> field.form() != InstructionField.Form.ALLOCATIONS)
-          .filter(field -> field != InstructionField.ALLEGEMENT)
+          .filter(field -> field != InstructionField.ALLEGEMENT && field != InstructionField.REALLOCATION)
           .toList();
 
   private static final String UNFIT =

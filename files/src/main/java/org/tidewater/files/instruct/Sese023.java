@@ -59,6 +59,7 @@ final class Sese023 {
           entry(Column.INTERNAL, List.of(NOTES)),
           entry(Column.BY_NAME, List.of(NOTES)),
           entry(Column.AMENDMENT, List.of(NOTES)),
+          entry(Column.REALLOCATION, List.of(NOTES)),
           entry(Column.ALLEGEMENT, List.of(NOTES)),
           entry(Column.TRADE_DATE, List.of("TradDtls/TradDt/Dt/Dt", "TradDtls/TradDt/Dt/DtTm")),
           entry(Column.COMMON_ID, List.of("SttlmTpAndAddtlParams/CmonId")),
@@ -83,6 +84,7 @@ final class Sese023 {
 
   private static final Pattern BY_NAME = Pattern.compile("(?<![^\\s,;])MATCH/(NAME)(?![^\\s,;.])");
   private static final Pattern AMENDMENT = Pattern.compile("(?<![^\\s,;])AMENDMENT/([^\\s,;]+)");
+  private static final Pattern REALLOCATION = Pattern.compile("(?<![^\\s,;])REALLOCATION/([^\\s,;]+)");
   private static final Pattern ALLEGEMENT = Pattern.compile("(?<![^\\s,;])ALLEGEMENT/([^\\s,;]+)");
 
   private static final Pattern TIME_WITH_OFFSET = Pattern.compile("[^T]*T[^Z+-]*[Z+-].*");
@@ -166,6 +168,7 @@ final class Sese023 {
     readNotes();
     readMark(Column.BY_NAME, BY_NAME, _ -> "true");
     readMark(Column.AMENDMENT, AMENDMENT, Words::count);
+    readMark(Column.REALLOCATION, REALLOCATION, Words::count);
     readMark(Column.ALLEGEMENT, ALLEGEMENT, UnaryOperator.identity());
     draft.readIfByName(rules -> {
       draft.set(Column.COMMON_ID, CommonIds.read(text(Column.COMMON_ID)), Sese023::id);

@@ -69,7 +69,7 @@ final class Sese023Links {
         .anyMatch(place -> place.matches("\\d{1,9}") && Integer.parseInt(place) > size)) {
       // The count may be too small, and the block would open without its last parts.
       draft.refuse("pool", PLACE + " is above the pool's count");
-    } else if (draft.get(Column.AMENDMENT) != null) {
+    } else if (draft.get(Column.AMENDMENT) != null || draft.get(Column.REALLOCATION) != null) {
       draft.refuse("pool", "a pool's part cannot be amended; cancel it, and send another");
     } else {
       try {

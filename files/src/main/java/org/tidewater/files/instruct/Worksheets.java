@@ -71,6 +71,7 @@ public final class Worksheets {
   private static Stream<InstructionField> fields() {
     return Stream.of(InstructionField.values())
         .filter(field -> field.form() != InstructionField.Form.ALLOCATIONS)
+        .filter(field -> field != InstructionField.REALLOCATION)
         .filter(field -> field != InstructionField.TICKET && field != InstructionField.INTERNAL);
   }
 }

@@ -70,7 +70,7 @@ public final class Credentials {
   /** A client keeps its sub-tree for good, or a new desk would inherit another's events. */
   private final Map<ClientId, Subtree> subtrees = new TreeMap<>();
 
-  private boolean hasDesks;
+  private final Desks desks = new Desks();
   private long restoredMillis;
 
   /** The books' clock is the backup's until the first entry after the restore. */
@@ -103,7 +103,7 @@ public final class Credentials {
       byToken.remove(displaced.grant().tokenSha256());
       spent.add(displaced.grant());
     }
-    confine(grant.client(), grant.subtree());
+    subtrees.put(grant.client(), grant.subtree());
     long issuedMillis =
         Math.max(context.nowMillis(), earlier == null ? 0 : earlier.issuedMillis() + 1);
     put(new Issued(grant, issuedMillis, 0));
@@ -225,7 +225,8 @@ public final class Credentials {
   }
 
   private void put(Issued issued) {
-    byName.put(issued.grant().name(), issued);
+    desks.count(byName.put(issued.grant().name(), issued), -1);
+    desks.count(issued, 1);
     byToken.put(issued.grant().tokenSha256(), new Checked(issued, issued.checksum()));
   }
 
@@ -256,18 +257,12 @@ public final class Credentials {
     return subtrees.getOrDefault(client, Subtree.WHOLE);
   }
 
-  private void confine(ClientId client, Subtree subtree) {
-    subtrees.put(client, subtree);
-    hasDesks |= !subtree.isWhole();
-  }
-
   public long heapBytes() {
     return BYTES_A_CLIENT * Math.max(0, subtrees.size() - LIMIT);
   }
 
-  /** Whether any client has ever been limited to a part of the ledger. */
-  public boolean hasDesks() {
-    return hasDesks;
+  public Desks desks() {
+    return desks;
   }
 
   /** The clients of issued credentials whose sub-trees lie within this one, in order of name. */
@@ -294,7 +289,7 @@ public final class Credentials {
   }
 
   private void restore(Stored stored) {
-    stored.subtrees().forEach(this::confine);
+    subtrees.putAll(stored.subtrees());
     stored.issued().forEach(this::put);
     stored.unreplaced().forEach(this::awaitReplacement);
     restoredMillis = stored.restoredMillis();

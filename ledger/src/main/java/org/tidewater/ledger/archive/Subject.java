@@ -24,13 +24,16 @@ public record Subject(int kind, String owner, String text) {
     return new Subject(1, client.value(), reference.composed());
   }
 
-  /** Each amendment is answered apart from its instruction, whose reference is in use anyway. */
+  /** Each later version is answered apart from its instruction, whose reference is in use anyway. */
   public static Subject of(Command.Instruct request) {
     int amendment = request.order().amendment();
-    return amendment == 0
-        ? reference(request.client(), request.reference())
-        : new Subject(
-            9, request.client().value(), amendment + "\n" + request.reference().composed());
+    int reallocation = request.order().reallocation();
+    if (amendment == 0 && reallocation == 0) {
+      return reference(request.client(), request.reference());
+    }
+    String version = amendment + (reallocation == 0 ? "" : "." + reallocation);
+    return new Subject(
+        9, request.client().value(), version + "\n" + request.reference().composed());
   }
 
   /** Its reference on its settlement date. Null unless it could be taken after that date. */

@@ -30,6 +30,11 @@ public sealed interface Order {
     return 0;
   }
 
+  /** As {@link Reallocation#number}. */
+  default int reallocation() {
+    return 0;
+  }
+
   /** Whether a later order under the same reference asks for what this one did. */
   default boolean isRepeatedBy(Order later) {
     return simplified().equals(later.simplified());
@@ -92,8 +97,10 @@ public sealed interface Order {
         throw new IllegalArgumentException("accrued interest is a part of a trade's amount");
       }
       if (remarks.pool() != null
-          && (securities == null || (names.byName() != null && names.byName().amendment() > 0))) {
-        throw new IllegalArgumentException("a pool's part has securities, and is no amendment");
+          && (securities == null
+              || remarks.reallocation().number() > 0
+              || (names.byName() != null && names.byName().amendment() > 0))) {
+        throw new IllegalArgumentException("a pool's part has securities, and replaces nothing");
       }
       checkPriority(priority);
       boolean isBare = names.equals(PartyNames.NONE) && (ticket == null || ticket.level() == 0);
@@ -340,6 +347,11 @@ public sealed interface Order {
     public int amendment() {
       ByName byName = byName();
       return byName == null ? 0 : byName.amendment();
+    }
+
+    @Override
+    public int reallocation() {
+      return remarks.reallocation().number();
     }
 
     public Kind kind() {

@@ -59,6 +59,7 @@ public final class OrderCodec {
     private static final int ACCRUES = 2;
     private static final int ENDS_WITH_ITS_DAY = 4;
     private static final int REMARKS = 8;
+    private static final int REALLOCATED = 0x80;
 
     static final Options USUAL =
         new Options(
@@ -71,6 +72,7 @@ public final class OrderCodec {
               (held ? HELD : 0)
                   | (remarks.accruedUnits() == 0 ? 0 : ACCRUES)
                   | (remarks.isOnlyTerms() ? 0 : REMARKS)
+                  | (remarks.reallocation().number() == 0 ? 0 : REALLOCATED)
                   | (endsWithItsDay ? ENDS_WITH_ITS_DAY : 0));
       if (level > 0) {
         date.write(out);
@@ -84,14 +86,18 @@ public final class OrderCodec {
       if (!remarks.isOnlyTerms()) {
         remarks.writeRest(out);
       }
+      if (remarks.reallocation().number() != 0) {
+        remarks.reallocation().write(out);
+      }
     }
 
     private static Remarks readRemarks(int flags, ByteReader in) {
       long accruedUnits = has(flags, ACCRUES) ? in.readVarint() : 0;
+      Remarks remarks = accruedUnits == 0 ? Remarks.NONE : Remarks.NONE.withAccrued(accruedUnits);
       if (has(flags, REMARKS)) {
-        return Remarks.readRest(accruedUnits, in);
+        remarks = Remarks.readRest(accruedUnits, in);
       }
-      return accruedUnits == 0 ? Remarks.NONE : Remarks.NONE.withAccrued(accruedUnits);
+      return has(flags, REALLOCATED) ? remarks.reallocated(Reallocation.read(in)) : remarks;
     }
 
     static Options read(int level, ByteReader in) {

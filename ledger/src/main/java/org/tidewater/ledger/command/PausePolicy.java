@@ -1,10 +1,12 @@
 package org.tidewater.ledger.command;
 
-/** How long a short instruction may pause once it is funded. The most private is first. */
+/** How long a short instruction may pause once it is funded. They are stored by place. */
 public enum PausePolicy {
   FULL(3_600_000),
   MINUTE(60_000),
-  OFF(0);
+  OFF(0),
+  /** As FULL, but the desks that see a trade may learn that the whole ledger was short. */
+  OUTSIDERS(3_600_000);
 
   private final long mostMillis;
 
@@ -14,5 +16,9 @@ public enum PausePolicy {
 
   public long mostMillis() {
     return mostMillis;
+  }
+
+  public boolean hidesFromDesks() {
+    return this == FULL || this == MINUTE;
   }
 }

@@ -63,7 +63,12 @@ public enum Refusal {
   ALLEGEMENT_DIFFERS("this term does not match the allegement's"),
   NOTHING_TO_AMEND("no open instruction by name has this reference"),
   ALREADY_MATCHED(
-      "it is matched, or waits only for the other ledger to confirm that, and cannot be amended; both sides cancel it, and instruct again"),
+      "it is matched, or waits only for the other ledger to confirm that, and cannot be amended; a reallocation changes its accounts, and for other terms both sides cancel it and instruct again"),
+  NOTHING_TO_REALLOCATE("no open instruction has this reference; it may have settled or ended"),
+  ONLY_ACCOUNTS(
+      "a reallocation changes only accounts and their shares; repeat every other term as a look-up now shows it, the totals and the amendment's number too"),
+  REALLOCATION_LOST(
+      "this has settled, and is booked to the accounts that it had before this reallocation; do not instruct it anew, but look it up and move what belongs elsewhere"),
   /** Worth retrying. */
   ATTEMPT_UNDER_WAY(
       "an attempt to match or settle it is under way, or its counterparty has not been heard since a rebuild; send it again shortly"),

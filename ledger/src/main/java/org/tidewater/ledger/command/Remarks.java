@@ -13,14 +13,16 @@ import org.tidewater.protocol.wire.ByteWriter;
  * @param description its sender's own, which the ledger only keeps and gives back
  * @param pool present while it is only a part of a block, or several parts
  * @param parts those that it was gathered from
+ * @param reallocation which version of its accounts it has
  */
 public record Remarks(
     long accruedUnits,
     Revision priorityRevision,
     String description,
     @Nullable Pool pool,
-    PartList parts) {
-  public static final Remarks NONE = new Remarks(0, Revision.ANY, "", null, PartList.NONE);
+    PartList parts,
+    Reallocation reallocation) {
+  public static final Remarks NONE = new Remarks(0, Revision.ANY, "", null, PartList.NONE, Reallocation.NONE);
   public static final int MAX_DESCRIPTION_LENGTH = 500;
 
   /** So many instructions under this id are one block, whose reference is the id. */
@@ -50,34 +52,42 @@ public record Remarks(
   }
 
   public Remarks withAccrued(long units) {
-    return new Remarks(units, priorityRevision, description, pool, parts);
+    return new Remarks(units, priorityRevision, description, pool, parts, reallocation);
   }
 
   public Remarks seeing(Revision priority) {
-    return new Remarks(accruedUnits, priority, description, pool, parts);
+    return new Remarks(accruedUnits, priority, description, pool, parts, reallocation);
   }
 
   public Remarks described(String text, PartList from) {
-    return new Remarks(accruedUnits, priorityRevision, text, pool, from);
+    return new Remarks(accruedUnits, priorityRevision, text, pool, from, reallocation);
   }
 
   public Remarks in(@Nullable Pool other) {
-    return new Remarks(accruedUnits, priorityRevision, description, other, parts);
+    return new Remarks(accruedUnits, priorityRevision, description, other, parts, reallocation);
+  }
+
+  Remarks reallocated(Reallocation version) {
+    return new Remarks(accruedUnits, priorityRevision, description, pool, parts, version);
   }
 
   /** What a copy must repeat. Releases up to 0.5.0 kept nothing else of the same request. */
   Remarks terms() {
-    return accruedUnits == 0 ? NONE : NONE.withAccrued(accruedUnits);
+    Remarks terms = accruedUnits == 0 ? NONE : NONE.withAccrued(accruedUnits);
+    return reallocation.number() == 0
+        ? terms
+        : terms.reallocated(new Reallocation(reallocation.number(), 0));
   }
 
   boolean isOnlyTerms() {
     return priorityRevision.equals(Revision.ANY)
         && description.isEmpty()
         && pool == null
+        && reallocation.first() == 0
         && parts.equals(PartList.NONE);
   }
 
-  /** All but its {@link #terms}. */
+  /** All but its accrued interest and its reallocation. */
   void writeRest(ByteWriter out) {
     Compact.writeText(description, out.writeVarint(priorityRevision.number() + 1));
     Compact.writeText(parts.lines(), out.writeNullable(pool, Pool::write));
@@ -89,6 +99,7 @@ public record Remarks(
         new Revision(in.readVarint() - 1),
         Compact.readText(in),
         in.readNullable(Pool::read),
-        new PartList(Compact.readText(in)));
+        new PartList(Compact.readText(in)),
+        Reallocation.NONE);
   }
 }

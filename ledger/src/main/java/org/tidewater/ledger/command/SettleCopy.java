@@ -8,6 +8,7 @@ import org.tidewater.protocol.value.Ticket;
 final class SettleCopy {
   private final Order.Settle original;
   @Nullable Split securities;
+  @Nullable Split cash;
   Until until;
   @Nullable Ticket ticket;
   SettlementDate date;
@@ -19,6 +20,7 @@ final class SettleCopy {
   SettleCopy(Order.Settle original) {
     this.original = original;
     securities = original.securities();
+    cash = original.cash();
     until = original.until();
     ticket = original.ticket();
     date = original.date();
@@ -32,7 +34,7 @@ final class SettleCopy {
     return new Order.Settle(
         original.side(),
         securities,
-        original.cash(),
+        cash,
         until,
         original.scope(),
         original.priority(),

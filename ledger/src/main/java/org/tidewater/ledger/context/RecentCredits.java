@@ -30,7 +30,8 @@ public final class RecentCredits {
   private static final long UNKNOWN = Long.MAX_VALUE;
 
   // An asset's row is the asset, how many words follow, the ledger's unlocked total before its
-  // latest credit, then for each class the time of the latest credit and the gap.
+  // latest credit, then for each class the time of the latest credit and the gap. After a return
+  // the total is unknown. Its word then has that time inverted, which is above any total if unsigned.
   private static final int ASSET = 0;
   private static final int LENGTH = 1;
   private static final int TOTAL_BEFORE = 2;
@@ -98,10 +99,23 @@ public final class RecentCredits {
   }
 
   /** A refund or an internal credit, which somebody saw but which left the total as it was. */
-  public void returned(Asset asset) {
+  public void returned(Asset asset, long nowMillis) {
     int known = find(asset);
     int row = known != NONE ? known : append(asset, TOTAL_BEFORE + 1, NONE);
-    words.set(row + TOTAL_BEFORE, UNKNOWN);
+    words.set(row + TOTAL_BEFORE, ~nowMillis);
+  }
+
+  /** When a credit, a refund or an internal credit last came, or -1 if none has. */
+  public long latestMillis(Asset asset) {
+    int row = find(asset);
+    if (row == NONE) {
+      return -1;
+    }
+    long before = words.get(row + TOTAL_BEFORE);
+    if (before == UNKNOWN) {
+      return UNKNOWN; // 0.5.0 kept no time for a return.
+    }
+    return before < 0 ? ~before : words.get(row + LATEST);
   }
 
   /**
@@ -111,7 +125,8 @@ public final class RecentCredits {
    */
   public boolean couldPointToACredit(Leg leg) {
     int row = find(leg.asset());
-    return row != NONE && words.get(row + TOTAL_BEFORE) >= leg.amount().units();
+    return row != NONE
+        && Long.compareUnsigned(words.get(row + TOTAL_BEFORE), leg.amount().units()) >= 0;
   }
 
   /** The recent gap between credits that are not tiny beside this leg, or the largest long. */

@@ -202,6 +202,9 @@ public final class Feeds {
             .writeInt(standing.schedule() == null ? 0 : standing.schedule().failedDay())
             .writeBoolean(view.cancelRequested())
             .writeInt(view.order().amendment());
+    if (view.order().reallocation() > 0) {
+      out.writeInt(view.order().reallocation());
+    }
     Match match = view.match();
     if (match != null) {
       out.writeBoolean(match.isMatched())

@@ -64,6 +64,9 @@ public final class Dues {
   /** Around a change to its legs. */
   public void restate(InstructionRow row, Runnable change) {
     footprint.recount(row, () -> recount(row, change));
+    if (row.weight() > 1 && !row.isCounted() && !row.isFinished()) {
+      count(row);
+    }
   }
 
   private void recount(InstructionRow row, Runnable change) {

@@ -230,19 +230,22 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
         book.account(firstAccount(direction)), asset(direction), units(direction));
   }
 
-  /** Takes an order that differs only in its securities' decimals. */
-  public void rescale(Order.Settle order, Book book) {
-    boolean delivers = order.side() == Side.DELIVER;
-    ResolvedLeg block = fill(delivers ? OUT : IN, order.securities(), book);
+  /** Takes an order that differs only in its accounts, or in its securities' decimals. */
+  public void restate(Order.Settle order, Book book) {
+    long agreedUnits = cashUnits();
     Details old = details();
+    set(WEIGHT, order.weight());
     replace(
         Details.of(
-                origin(),
+                Cause.Origin.of(client(), reference(), order),
                 StoredOrder.encode(reference(), order, new ByteWriter()),
-                delivers ? block : old.gives(),
-                delivers ? old.gets() : block)
+                fill(OUT, order.gives(), book),
+                fill(IN, order.gets(), book))
             .with(old.hold())
             .after(old.earlier()));
+    if (paysOtherThan(agreedUnits)) {
+      pay(agreedUnits, book);
+    }
   }
 
   /** Whether its decimals are known to be right while so many are listed. It only saves looking. */

@@ -109,7 +109,7 @@ public final class Rescaling {
       return;
     }
     allocator.leave(row);
-    dues.restate(row, () -> row.rescale(asListed(row), book));
+    dues.restate(row, () -> row.restate(asListed(row), book));
     row.setBlocked(Blocker.INSTRUMENT, false);
     if (row.isGuessing()) {
       row.guessUntil(0); // A rebuilt ledger would look for the guess of the new terms.

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.intake;
 
+import org.tidewater.ledger.command.Reallocation;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -88,7 +89,7 @@ public record Amendments(
     InstructionRow old = requireNonNull(table.find(request.client(), request.reference()));
     revocations.placeHolds(old);
     Order.Settle before = old.order();
-    int original = before.amendment() == 0 ? OrderCodec.contentOf(before) : old.original();
+    int original = before.amendment() == 0 ? Reallocation.firstContentOf(before) : old.original();
     HoldState hold = order.held() ? old.hold().heldBy(sender) : old.hold();
     Revision seen = order.remarks().priorityRevision();
     boolean setsPriority = seen.equals(Revision.ANY) || seen.equals(old.priorityRevision());

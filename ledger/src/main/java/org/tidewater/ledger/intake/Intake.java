@@ -45,6 +45,7 @@ public record Intake(
     OldClaims claims,
     PastRefusals refusals,
     Amendments amendments,
+    Reallocations reallocations,
     Credentials credentials,
     Oversight oversight) {
   Result rehearse(Command.Instruct instruct, long nowMillis) {
@@ -108,6 +109,9 @@ public record Intake(
 
   private Optional<Result.Refused> check(
       Command.Instruct request, @Nullable HashLock drawn, long nowMillis) {
+    if (request.order().reallocation() > 0) {
+      return vetting.checkAccounts((Order.Settle) request.order());
+    }
     Optional<Result.Refused> repeated = claims.checkNew(request);
     return repeated.isPresent() ? repeated : vetting.check(request, drawn, nowMillis);
   }
@@ -137,6 +141,13 @@ public record Intake(
         : requireNonNull(archive.find(request.client(), request.reference(), Abridgement.NONE));
   }
 
+  private Instruction reallocate(Command.Instruct request) {
+    reallocations.apply(request, credentials.subtreeOf(request.client()), oversight.stops(request));
+    context.runErrands();
+    return requireNonNull(
+        references.lookUp(request.client(), request.reference(), Abridgement.NONE));
+  }
+
   private InstructionRow startParty(
       Command.Instruct request, Order.Settle order, @Nullable HashLock drawn) {
     boolean stopped = oversight.stops(request);
@@ -161,6 +172,9 @@ public record Intake(
 
   private Instruction carryOut(Command.Instruct request, @Nullable HashLock drawn) {
     switch (request.order()) {
+      case Order.Settle settle when settle.reallocation() > 0 -> {
+        return reallocate(request);
+      }
       case Order.Settle settle -> {
         Order.Settle taken = vetting.asTaken(settle);
         return start(request.with(taken), taken, drawn);

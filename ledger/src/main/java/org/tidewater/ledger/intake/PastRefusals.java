@@ -54,6 +54,9 @@ public final class PastRefusals {
   Result.@Nullable Refused binding(Command.Instruct request) {
     StoredRefusal latest = archive.latestRefusal(Subject.of(request));
     if (latest == null || isNewTry(request, latest)) {
+      if (request.order().reallocation() > 0) {
+        return null; // It repeats a deadline that only its own instruction can have had.
+      }
       Subject date = request.order().amendment() == 0 ? Subject.date(request) : null;
       Result.Refused used = date == null ? null : binding(date);
       return used == null && request.order() instanceof Order.Settle order && order.byName() != null

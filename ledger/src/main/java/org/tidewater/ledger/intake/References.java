@@ -40,7 +40,7 @@ public record References(
 
   /** The answer that does not depend on the order's terms being sound, or null. */
   @Nullable Result answerUnvetted(Command.Instruct request) {
-    if (request.order().amendment() > 0 || isKnown(request)) {
+    if (request.order().amendment() > 0 || request.order().reallocation() > 0 || isKnown(request)) {
       return answerUnderAKnownReference(request);
     } else if (wasStoredSpaced(request)) {
       return TWIN;
@@ -71,15 +71,15 @@ public record References(
 
   private @Nullable Result answerUnderAKnownReference(Command.Instruct request) {
     InstructionRow open = table.find(request.client(), request.reference());
-    if (open != null && !open.isByName() && open.weight() != request.order().weight()) {
-      return CONFLICT;
-    }
     Abridgement enough = Abridgement.toCompareWith(request.order());
     Instruction earlier =
         open != null
             ? views.of(open, enough)
             : archive.find(request.client(), request.reference(), enough);
-    if (Amendments.concern(earlier, request.order())) {
+    if (Reallocations.concern(earlier, request.order())) {
+      Result answer = Reallocations.answer(earlier, open, request.order());
+      return answer != null ? answer : whyBarred(request);
+    } else if (Amendments.concern(earlier, request.order())) {
       Result answer = amendments.answer(earlier, open, request.order());
       return answer != null ? answer : whyBarred(request);
     }

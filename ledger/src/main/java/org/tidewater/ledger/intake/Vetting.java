@@ -155,8 +155,7 @@ public final class Vetting {
   /** Only what it takes to find an old request's legs and book them. No rule is applied again. */
   public Optional<Refused> checkClaim(Command.Instruct request, Order.Settle order) {
     boolean isByName = order.byName() != null;
-    return checkAccounts(order.securities(), Field.ISIN, Field.SECURITIES_ACCOUNT)
-        .or(() -> checkAccounts(order.cash(), Field.CURRENCY, Field.CASH_ACCOUNT))
+    return checkAccounts(order)
         .or(() ->
             unless(
                 context.config().permits(order.scope())
@@ -170,6 +169,11 @@ public final class Vetting {
                 !isByName || naming.counterpartyOf(order) != null,
                 Refusal.NO_CARD,
                 Field.COUNTERPARTY));
+  }
+
+  Optional<Refused> checkAccounts(Order.Settle order) {
+    return checkAccounts(order.securities(), Field.ISIN, Field.SECURITIES_ACCOUNT)
+        .or(() -> checkAccounts(order.cash(), Field.CURRENCY, Field.CASH_ACCOUNT));
   }
 
   /** Whether a taker would make its ticket's issuer wait for another day, and not know which. */

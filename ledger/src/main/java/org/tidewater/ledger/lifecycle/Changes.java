@@ -1,5 +1,10 @@
 package org.tidewater.ledger.lifecycle;
 
+import org.tidewater.ledger.command.Order;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.instruction.Dues;
+import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.attempt.AttemptRow.Getting;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Field;
@@ -18,11 +23,13 @@ import org.tidewater.ledger.liquidity.Allocator;
 import org.tidewater.ledger.naming.Naming;
 import org.tidewater.ledger.naming.Revocations;
 
-/** What a cancel, a hold, a release or a new priority does to an open instruction. */
+/** What a cancel, a hold, a release, a new priority or new accounts do to an open instruction. */
 public record Changes(
     Context context,
+    Book book,
     InstructionTimers timers,
     Footprint footprint,
+    Dues dues,
     Allocator allocator,
     Readiness readiness,
     Naming naming,
@@ -76,6 +83,25 @@ public record Changes(
         readiness.restart(row);
         readiness.begins(row);
       }
+    }
+    driver.advance(row);
+  }
+
+  /**
+   * For one with no lock. It keeps its claim on funds if the same accounts pay.
+   *
+   * @param unapproved its sender's sub-tree, if it must wait for a second person
+   */
+  public void reallocate(InstructionRow row, Order.Settle next, @Nullable Subtree unapproved) {
+    revocations.placeHolds(row);
+    if (!Objects.equals(row.order().gives(), next.gives())) {
+      allocator.leaveForOtherAccounts(row);
+    }
+    dues.restate(row, () -> row.restate(next, book));
+    if (unapproved != null) {
+      row.setHold(row.hold().awaitingApproval(unapproved));
+    } else if (row.isWilling()) {
+      allocator.returnToLine(row);
     }
     driver.advance(row);
   }

@@ -1,9 +1,9 @@
 package org.tidewater.ledger.liquidity;
 
+import org.tidewater.ledger.access.Desks;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.ResolvedLeg;
@@ -45,10 +45,10 @@ public final class Allocator {
   private final Funds funds;
   private final RightOfWay way;
 
-  public Allocator(Context context, Book book, Claimants claimants, BooleanSupplier hasDesks) {
+  public Allocator(Context context, Book book, Claimants claimants, Desks desks) {
     this.context = context;
     this.book = book;
-    this.review = new Review(context, book, claimants, hasDesks);
+    this.review = new Review(context, book, claimants, desks);
     this.lines = review.lines;
     this.funds = review.funds;
     this.way = review.way;
@@ -258,6 +258,18 @@ public final class Allocator {
     if (way.isOnAnywhere() && one.pays()) {
       way.release(one, one.stake(book));
     }
+  }
+
+  /**
+   * As {@link #leave}, before other accounts take over its stake. That funds it as a move would, so
+   * it owes its pause, unless no credit has come while it was short: there is then none to point to.
+   */
+  public void leaveForOtherAccounts(Claimant one) {
+    leave(one);
+    one.forgetPlace(
+        one.owesPause()
+            && (one.pauseEndMillis() != 0
+                || context.recentCredits().latestMillis(one.leg().asset()) >= one.joinedMillis()));
   }
 
   /** One that left while it owed a pause takes its place again. */

@@ -154,6 +154,12 @@ public abstract class Claimant extends Row {
     set(OWES_PAUSE, true);
   }
 
+  /** For one with no claim, whose stake is to have other shares. */
+  final void forgetPlace(boolean owesPause) {
+    set(SHARE, 0);
+    set(OWES_PAUSE, owesPause);
+  }
+
   /** How often it has put its next attempt off for a moment. */
   final int looks() {
     return (int) get(LOOKS);

@@ -61,12 +61,12 @@ public final class PausePolicies {
     return new Result.Refused(reason, Field.ACCOUNT);
   }
 
-  /** A block takes the strictest of its accounts'. */
+  /** A block takes the longest pause of its accounts'. */
   PausePolicy of(ResolvedLeg stake) {
     PausePolicy strictest = byPath.isEmpty() ? PausePolicy.FULL : PausePolicy.OFF;
     for (int share = 0; strictest != PausePolicy.FULL && share < stake.shares(); share++) {
       PausePolicy policy = of(stake.account(share).path());
-      strictest = policy.compareTo(strictest) < 0 ? policy : strictest;
+      strictest = policy.mostMillis() > strictest.mostMillis() ? policy : strictest;
     }
     return strictest;
   }

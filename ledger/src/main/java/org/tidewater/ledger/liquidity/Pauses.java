@@ -1,6 +1,9 @@
 package org.tidewater.ledger.liquidity;
 
-import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.access.Desks;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.PausePolicy;
 import org.tidewater.ledger.context.Context;
@@ -17,6 +20,14 @@ import org.tidewater.protocol.wire.Sha256;
  * window that depends only on what the parent sees: credits, the whole leg, and the deadline.
  */
 public final class Pauses {
+  /** Whether a trade pauses though the parent knew that the whole ledger was short. */
+  public enum WhenAllShort {
+    ALWAYS,
+    /** Not now, but it would if a credential were limited to its accounts. */
+    WITH_A_DESK,
+    NEVER
+  }
+
   /** The window spans this many gaps between credits, any of which could then be the one. */
   private static final int GAPS = 8;
 
@@ -37,16 +48,18 @@ public final class Pauses {
 
   private final Context context;
   private final PausePolicies policies = new PausePolicies();
-  private final BooleanSupplier hasDesks;
+  private final Book book;
+  private final Desks desks;
 
   // The key. A trade's own secret would not do, since the whole route learns it afterwards.
   private long keyHigh;
   private long keyLow;
   private long draws;
 
-  Pauses(Context context, BooleanSupplier hasDesks) {
+  Pauses(Context context, Book book, Desks desks) {
     this.context = context;
-    this.hasDesks = hasDesks;
+    this.book = book;
+    this.desks = desks;
   }
 
   /** Takes random bits that no outsider will ever see. */
@@ -80,7 +93,7 @@ public final class Pauses {
     }
     Leg leg = one.leg();
     if (mostMillis == 0
-        || (isTotalKnownToAll() && !context.recentCredits().couldPointToACredit(leg))) {
+        || (!context.recentCredits().couldPointToACredit(leg) && !isNewsToAnybody(one, stake))) {
       return nowMillis;
     }
     long gapMillis = context.recentCredits().gapMillis(leg, nowMillis);
@@ -90,10 +103,36 @@ public final class Pauses {
 
   /**
    * Skipping a pause says that the whole ledger was short. That is news to a fund's custodian,
-   * which sees only the institution, and to a desk, which sees only its own accounts.
+   * which sees only the institution, and to a desk that sees the trade go. Any desk may be the
+   * other side of an internal trade.
    */
-  private boolean isTotalKnownToAll() {
-    return !context.config().isFund() && !hasDesks.getAsBoolean();
+  private boolean isNewsToAnybody(Claimant one, ResolvedLeg stake) {
+    if (context.config().isFund()) {
+      return true;
+    }
+    return !desks.isEmpty()
+        && (one.scope().isInternal() || isWatched(stake) || isWatched(one.proceeds(book)));
+  }
+
+  private boolean isWatched(@Nullable ResolvedLeg leg) {
+    for (int share = 0; leg != null && share < leg.shares(); share++) {
+      AccountPath account = leg.account(share).path();
+      if (desks.see(account) && policies.of(account).hidesFromDesks()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** When a trade on this account, or in this group, pauses though the whole ledger was short. */
+  public WhenAllShort whenAllShort(@Nullable AccountPath account) {
+    PausePolicy policy = policies.of(account);
+    if (context.config().isFund()) {
+      return policy == PausePolicy.OFF ? WhenAllShort.NEVER : WhenAllShort.ALWAYS;
+    } else if (!policy.hidesFromDesks()) {
+      return WhenAllShort.NEVER;
+    }
+    return desks.see(account) ? WhenAllShort.ALWAYS : WhenAllShort.WITH_A_DESK;
   }
 
   /** The rule is no secret. {@code spareMillis} runs until the allowance before expiry. */

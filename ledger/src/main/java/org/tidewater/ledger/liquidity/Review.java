@@ -1,12 +1,12 @@
 package org.tidewater.ledger.liquidity;
 
+import org.tidewater.ledger.access.Desks;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.ResolvedLeg;
@@ -48,7 +48,7 @@ final class Review {
   private final Runnable review = this::review;
   private boolean isDue;
 
-  Review(Context context, Book book, Claimants claimants, BooleanSupplier hasDesks) {
+  Review(Context context, Book book, Claimants claimants, Desks desks) {
     this.context = context;
     this.book = book;
     this.claimants = claimants;
@@ -56,7 +56,7 @@ final class Review {
     this.funds = new Funds(lines);
     this.turns = new Turns(context, book, claimants, lines);
     this.way = new RightOfWay(context, lines);
-    this.pauses = new Pauses(context, hasDesks);
+    this.pauses = new Pauses(context, book, desks);
     this.patience = new Patience(context);
   }
 

@@ -59,6 +59,13 @@ public final class Actions {
 
   private @Nullable Action of(Command.Request request) {
     return switch (request) {
+      case Command.Instruct sent when sent.order().reallocation() > 0 ->
+          new Action(
+              actor,
+              Verb.REALLOCATE,
+              sent.client(),
+              sent.reference().value(),
+              "reallocation " + sent.order().reallocation());
       case Command.Instruct sent ->
           new Action(
               actor,

@@ -45,6 +45,7 @@ public record Action(
     FAIL,
     PUBLISH,
     /** Nobody's doing: an instruction was still open at a business day's cut-off. */
-    MISS_CUT_OFF
+    MISS_CUT_OFF,
+    REALLOCATE
   }
 }

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.recovery;
 
+import org.tidewater.ledger.command.Reallocation;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Optional;
@@ -51,7 +52,12 @@ public record Claims(
     if (isSame && open != null && open.predatesLoss() && !open.hasRecord()) {
       return claimOpen(open, request);
     }
-    boolean isLater = known != null && order.amendment() > known.order().amendment();
+    boolean hasItsTerms = known != null && Reallocation.sharesTerms(known.order(), order);
+    boolean isLater =
+        known != null
+            && (hasItsTerms
+                ? order.reallocation() > known.order().reallocation()
+                : order.amendment() > known.order().amendment());
     boolean mayHaveSettled =
         known == null
             || (open == null
@@ -65,6 +71,10 @@ public record Claims(
               && !no.reason().putsOff()
               && no.reason() != Refusal.HALF_FOUND;
       return known != null && staysLost ? new Result.Accepted(known, false) : result;
+    } else if (known != null && hasItsTerms && order.reallocation() != known.order().reallocation()) {
+      return isLater && known.status() == Status.SETTLED
+          ? refuse(Refusal.REALLOCATION_LOST)
+          : new Result.Accepted(known, false);
     } else if (known == null || isLater) {
       return refuse(Refusal.NOTHING_TO_CLAIM);
     }

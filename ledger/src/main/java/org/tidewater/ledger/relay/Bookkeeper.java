@@ -98,7 +98,7 @@ final class Bookkeeper {
 
   private void noteReturn(OpenRecord record) {
     if (record.isOwn()) {
-      context.recentCredits().returned(record.asset());
+      context.recentCredits().returned(record.asset(), context.nowMillis());
     }
   }
 

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.intake.Reallocations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -150,7 +151,7 @@ public final class Parties {
     // What an instruction may wait for. The order of the sweeps is part of a snapshot.
     allocator =
         new Allocator(
-            context, book, new InstructionClaimants(context, table, driver), credentials::hasDesks);
+            context, book, new InstructionClaimants(context, table, driver), credentials.desks());
     readiness = new Readiness(context, lag, allocator);
     Pacer pacer =
         new Pacer(
@@ -246,7 +247,7 @@ public final class Parties {
             departures);
     advance = driver::advance;
     Changes changes =
-        new Changes(context, timers, footprint, allocator, readiness, naming, revocations, driver);
+        new Changes(context, book, timers, footprint, dues, allocator, readiness, naming, revocations, driver);
 
     // Requests.
     PastRefusals refusals = new PastRefusals(archive);
@@ -283,6 +284,7 @@ public final class Parties {
             claims,
             refusals,
             amendments,
+            new Reallocations(table, changes),
             credentials,
             oversight);
     Controls controls =

@@ -179,6 +179,7 @@ public final class InstructionViews {
             .ticket(order.ticket() == null ? null : order.ticket().text())
             .settlementDate(date(order.date()))
             .hold(order.held())
+            .reallocation(order.reallocation())
             .party(Objects.toString(order.names().party(), null))
             .counterparty(Objects.toString(order.names().counterparty(), null))
             .build();

@@ -1,5 +1,6 @@
 package org.tidewater.server.translate;
 
+import org.tidewater.ledger.command.Reallocation;
 import static java.util.Objects.requireNonNull;
 
 import java.time.DateTimeException;
@@ -134,7 +135,14 @@ public final class Orders {
             .ending(until)
             .deferred(date, Objects.requireNonNullElse(request.hold(), false))
             .named(names);
-    return request.accruedInterest() == null ? order : accruing(order, request.accruedInterest());
+    Order.Settle numbered =
+        Objects.requireNonNullElse(
+            Fields.optional(
+                "reallocation", request.reallocation(), n -> Reallocation.of(order, n, securities, cash)),
+            order);
+    return request.accruedInterest() == null
+        ? numbered
+        : accruing(numbered, request.accruedInterest());
   }
 
   private static Order.Settle accruing(Order.Settle order, String interest) {

@@ -84,6 +84,7 @@ export class Amendment {
       priority,
       hold: undefined,
       allegement: undefined,
+      reallocation: undefined,
       amendment: terms.amendment,
       ...Object.fromEntries(changed.map((term) => [term, terms[term]])),
     };

@@ -93,7 +93,7 @@ export const hasResultToShow = () => document.querySelector('dialog [aria-busy=t
 
 function lock(form) {
   const focused = document.activeElement;
-  const controls = form.querySelectorAll(':is(input, select, button):not(.close)');
+  const controls = form.querySelectorAll(':is(input, select, textarea, button):not(.close)');
   form.ariaBusy = 'true';
   for (const control of controls) control.disabled = true;
   return () => {

@@ -124,13 +124,21 @@ const suggestNames = (ledger) => ledger.get('counterparties').then(
   ({ counterparties }) => redraw(byId('known-names'), counterparties.map(({ name }) => el('option', { value: name }))),
   () => redraw(byId('known-names')));
 
-function fillIn(form, { side, hold, by_name: _, securities_allocations: securities, cash_allocations: cash, ...terms }) {
+/** An instruction's accounts, as a form spells them. */
+export function accountFields(terms) {
   const block = (shares) => shares?.map(({ account, amount }) => `${account}=${amount}`).join(' ');
+  return {
+    securities_account: terms.securities_account ?? block(terms.securities_allocations),
+    cash_account: block(terms.cash_allocations) ?? (terms.cash_account === terms.securities_account ? '' : terms.cash_account),
+  };
+}
+
+function fillIn(form, all) {
+  const { side, hold, by_name: _, securities_allocations: securities, cash_allocations: cash, reallocation, ...terms } = all;
   const values = {
     ...terms,
     action: actionOf({ side, ...terms }).toLowerCase(),
-    securities_account: terms.securities_account ?? block(securities),
-    cash_account: block(cash) ?? (terms.cash_account === terms.securities_account ? '' : terms.cash_account),
+    ...accountFields(all),
     deadline: terms.deadline?.replace(/Z|\+00:00/, ''),
   };
   if (terms.settlement_date?.includes('T')) form.elements.settlement_date.type = 'text';
@@ -160,7 +168,7 @@ function fitTo(form) {
 }
 
 /** They matter only to a quantity with a mark that could part either thousands or decimals. */
-async function listedDecimals(ledger, { isin, quantity, securities_account: block }) {
+export async function listedDecimals(ledger, { isin, quantity, securities_account: block }) {
   if (!/\d[.,]\d{3}(\s|$)/.test(`${quantity} ${block}`)) return 0;
   const { instruments } = await ledger.get('instruments', { isin: isin.trim().toUpperCase() });
   return instruments[0]?.decimals ?? 0;
@@ -200,7 +208,7 @@ function request(typed, decimals) {
 }
 
 /** One account, or a block written as `fund/a=60 fund/b=40`. */
-function accounts(leg, text, asset, decimals) {
+export function accounts(leg, text, asset, decimals) {
   if (!text?.includes('=')) return { [`${leg}_account`]: text };
   const shares = text.split(/\s+/).map((share) => share.split('='));
   if (shares.some((share) => share.length !== 2)) {

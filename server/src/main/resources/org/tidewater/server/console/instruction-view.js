@@ -95,6 +95,8 @@ export class InstructionView {
       el('label', {}, 'Priority', el('select', { 'data-key': 'priority', change },
         PRIORITIES.map((level) => el('option', { selected: level === (priority ?? 0) }, String(level))))),
       matching === 'unmatched' && client === this.#session.me.client && el('button', { 'data-key': 'amend', click: amend }, 'Amend'),
+      client === this.#session.me.client && waiting?.cause !== 'pool' &&
+        el('button', { 'data-key': 'reallocate', click: () => this.#session.reallocate(this.#state) }, 'Change accounts'),
       el('button', { class: 'danger', 'data-key': 'cancel', disabled: cancelling, click: cancel }, cancelling ? 'Cancel requested' : 'Cancel'),
     ];
   }

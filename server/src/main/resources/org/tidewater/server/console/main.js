@@ -11,6 +11,7 @@ import { byId, hasResultToShow, ignoreRepeats, onSubmit, say } from './dom.js';
 import { watchHealth } from './health.js';
 import { watchSuspense } from './suspense.js';
 import { offerInstructForm } from './instruct.js';
+import { offerReallocationForm } from './reallocation.js';
 import { Instructions } from './instructions.js';
 import { offerOversight } from './oversight.js';
 import { offerCalendar, offerInstruments, offerTolerances } from './rulebook.js';
@@ -78,6 +79,7 @@ function openDesk(ledger, me) {
   new Activity(session).refresh();
   watchHealth(session);
   session.instruct = offerInstructForm(session);
+  session.reallocate = offerReallocationForm(session);
   offerCounterparties(session);
   offerOversight(session);
   offerCalendar(session);

@@ -2,7 +2,12 @@
 
 import { el, onSubmit } from './dom.js';
 
-const POLICIES = { full: 'Full: up to an hour', minute: 'Up to a minute', off: 'Off' };
+const POLICIES = { full: 'Full: up to an hour', outsiders: 'Full, but none for the sake of desks', minute: 'Up to a minute', off: 'Off' };
+
+const WHEN_SHORT = {
+  always: 'Trades here pause even if the whole ledger was short.',
+  with_a_desk: 'A credential for only these accounts would make their trades pause even if the whole ledger was short.',
+};
 
 export class PauseForm {
   #ledger;
@@ -36,10 +41,10 @@ export class PauseForm {
   }
 
   async #show() {
-    const { policy, subtrees, pause_revision: revision } = await this.#ledger.get('pause', { account: this.#account });
+    const { policy, subtrees, when_ledger_short: whenShort, pause_revision: revision } = await this.#ledger.get('pause', { account: this.#account });
     const own = subtrees.find(({ account }) => account === this.#account);
     this.#revision = revision;
     this.#choice.value = own?.policy ?? '';
-    this.#applies.textContent = `${POLICIES[policy]}${own ? '' : ' (inherited)'}. A shorter pause lets outsiders see which credit funded a trade.`;
+    this.#applies.textContent = `${POLICIES[policy]}${own ? '' : ' (inherited)'}. A shorter pause lets outsiders see which credit funded a trade. ${WHEN_SHORT[whenShort] ?? ''}`;
   }
 }

@@ -1,5 +1,7 @@
 package org.tidewater.simulator.client;
 
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Reallocation;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -156,6 +158,18 @@ public final class SimulatedClients {
   public void amend(SimulatedParty party, Order.Settle amendment) {
     party.amending(amendment);
     follow(party, callFor(party, () -> amendment, PATIENCE_MILLIS)::start);
+  }
+
+  /** Asks for other accounts on the terms that it knows of, as soon as it has been accepted. */
+  public void reallocate(
+      SimulatedParty party, int number, @Nullable Split securities, @Nullable Split cash) {
+    follow(
+        party,
+        dueMillis -> {
+          Order.Settle next = Reallocation.of((Order.Settle) party.order(), number, securities, cash);
+          party.reallocating(next);
+          callFor(party, () -> next, PATIENCE_MILLIS).start(dueMillis);
+        });
   }
 
   private SimulatedCall callFor(SimulatedParty party, Supplier<Order> order, long patienceMillis) {

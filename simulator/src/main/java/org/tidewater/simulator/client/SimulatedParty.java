@@ -30,6 +30,7 @@ public final class SimulatedParty {
   private final List<Runnable> awaitingAcceptance = new ArrayList<>();
   private final List<Secret> drawn = new ArrayList<>();
   private final List<Order.Settle> amendments = new ArrayList<>();
+  private final List<Order.Settle> reallocations = new ArrayList<>();
   private Order order;
   private @Nullable SimulatedParty counterparty;
   private @Nullable Instruction known;
@@ -56,9 +57,9 @@ public final class SimulatedParty {
     return reference;
   }
 
-  /** As last amended, as far as its client knows. */
+  /** As last amended or reallocated, as far as its client knows. */
   public Order order() {
-    return known != null && known.order().amendment() > 0 ? known.order() : order;
+    return known != null && known.order().amendment() + known.order().reallocation() > 0 ? known.order() : order;
   }
 
   Order firstOrder() {
@@ -66,7 +67,7 @@ public final class SimulatedParty {
   }
 
   public Stream<Order> askedFor() {
-    return Stream.concat(Stream.of(order), amendments.stream());
+    return Stream.of(List.of(order), amendments, reallocations).flatMap(List::stream);
   }
 
   public boolean isByName() {
@@ -86,6 +87,10 @@ public final class SimulatedParty {
 
   void cancelling() {
     cancelled = true;
+  }
+
+  void reallocating(Order.Settle next) {
+    reallocations.add(next);
   }
 
   void amending(Order.Settle amendment) {

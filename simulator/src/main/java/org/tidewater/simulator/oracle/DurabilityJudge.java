@@ -1,5 +1,6 @@
 package org.tidewater.simulator.oracle;
 
+import org.tidewater.ledger.command.Reallocation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,9 @@ final class DurabilityJudge implements ClientHistory.Listener {
   /** The first answer that fixed each party's hash. By name, that is the first that is matched. */
   private final Map<SimulatedParty, Instruction> bound = new HashMap<>();
 
+  /** The latest version of its accounts that each party has been shown. */
+  private final Map<SimulatedParty, Order> latest = new HashMap<>();
+
   DurabilityJudge(Cluster cluster) {
     this.cluster = cluster;
   }
@@ -30,7 +34,7 @@ final class DurabilityJudge implements ClientHistory.Listener {
     if (!party.mayExist()
         || party
             .askedFor()
-            .noneMatch(asked -> now.order().equals(asTaken(party, asked, now.order())))) {
+            .noneMatch(asked -> asSent(now.order()).equals(asTaken(party, asked, now.order())))) {
       throw Promise.SAVED_ON_A_MAJORITY.broken("no request that is still open asked for " + now);
     }
     Instruction first = now.isUnmatched() ? now : bound.computeIfAbsent(party, _ -> now);
@@ -39,6 +43,7 @@ final class DurabilityJudge implements ClientHistory.Listener {
       throw Promise.SAVED_ON_A_MAJORITY.broken(
           party + " was " + bound.get(party) + " and is now " + now);
     }
+    checkAccounts(party, now);
     if (party.known().isEmpty()) {
       checkDisks(party);
       return;
@@ -57,6 +62,29 @@ final class DurabilityJudge implements ClientHistory.Listener {
       throw Promise.SAVED_ON_A_MAJORITY.broken(
           party + " was " + before.status() + ", and a later look-up found " + found);
     }
+  }
+
+  /** Answers cross, but no version that a client was shown is later than the one that ended. */
+  private void checkAccounts(SimulatedParty party, Instruction now) {
+    Order shown =
+        latest.merge(party, now.order(), (old, next) -> isLater(next, old) ? next : old);
+    Instruction outcome = party.known().filter(one -> one.status().isFinal()).orElse(now);
+    if (outcome.status().isFinal() && isLater(shown, outcome.order())) {
+      throw Promise.SAVED_ON_A_MAJORITY.broken(party + " had " + shown + ", and ended " + outcome);
+    }
+  }
+
+  private static boolean isLater(Order one, Order other) {
+    return one.amendment() == other.amendment()
+        ? one.reallocation() > other.reallocation()
+        : one.amendment() > other.amendment();
+  }
+
+  /** Without what the books add to a reallocation. */
+  private static Order asSent(Order told) {
+    return told instanceof Order.Settle order && order.reallocation() > 0
+        ? Reallocation.of(order, order.reallocation(), order.securities(), order.cash())
+        : told;
   }
 
   /** A ledger adds its route's level, which no client states. */

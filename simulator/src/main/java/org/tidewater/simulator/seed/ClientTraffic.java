@@ -48,6 +48,7 @@ final class ClientTraffic {
   private final Dice rivals;
   private final RandomControls randomControls;
   private final RandomTerms randomTerms;
+  private final RandomReallocations reallocations;
   private final List<LedgerName> institutions;
   private final List<Integer> rushes;
   private final int fundedPercent;
@@ -63,6 +64,7 @@ final class ClientTraffic {
     this.rivals = dice.fork("rivals");
     this.randomControls = new RandomControls(simulation, dice.fork("meddling"));
     this.randomTerms = new RandomTerms(clients, dice.fork("terms"));
+    this.reallocations = new RandomReallocations(simulation, holders, dice.fork("accounts"));
     this.institutions = topology.names(LedgerKind.INSTITUTION);
     this.fundedPercent = dice.pick(List.of(85, 70, 70, 15));
     this.oneLedgerPercent = dice.pick(List.of(5, 10, 50));
@@ -244,6 +246,7 @@ final class ClientTraffic {
     int takerMillis = Math.max(makerMillis, moment());
     instructAt(takerMillis, deal.taker());
     int freeMillis = Math.max(takerMillis, randomControls.meddle(deal, takerMillis));
+    reallocations.meddle(deal, takerMillis, funded);
     randomTerms
         .agree(deal)
         .ifPresent(mistaken -> simulation.after(makerMillis, () -> clients.instruct(mistaken)));

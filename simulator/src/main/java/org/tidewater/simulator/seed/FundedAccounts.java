@@ -128,6 +128,10 @@ final class FundedAccounts {
 
   /** Usually one account, and sometimes a block over several. */
   Split split(LedgerName ledger, Leg leg, boolean richOnly) {
+    return split(ledger, leg, richOnly, dice);
+  }
+
+  Split split(LedgerName ledger, Leg leg, boolean richOnly, Dice dice) {
     List<AccountPath> accounts = dice.shuffled(accounts(ledger, richOnly));
     if (!richOnly && dice.percent(80)) {
       accounts.removeAll(accounts(ledger, true));

@@ -66,6 +66,7 @@ final class NamedTraffic {
 
   private final RandomCards cards;
   private final RandomControls controls;
+  private final RandomReallocations reallocations;
   private final int deals;
   private final long scale;
   private final int tolerance;
@@ -80,6 +81,7 @@ final class NamedTraffic {
     this.idle = dice.fork("idle amendments");
     this.cards = new RandomCards(simulation, dice.fork("cards"));
     this.controls = new RandomControls(simulation, dice.fork("meddling"));
+    this.reallocations = new RandomReallocations(simulation, holders, dice.fork("accounts"));
     boolean tradesByName =
         dice.percent(Draw.BY_NAME, 60) || !simulation.oracle().trust().isMailSafe();
     this.deals = tradesByName ? dice.between(10, 40) : 0;
@@ -154,6 +156,7 @@ final class NamedTraffic {
     int startMillis = dice.nextInt(ClientTraffic.BUSY_MILLIS / 2);
     int bothMillis = Math.max(instruct(one, startMillis), instruct(other, startMillis));
     int freeMillis = Math.max(bothMillis, controls.meddle(deal, bothMillis));
+    reallocations.meddle(deal, bothMillis, spareMillis >= 0);
     boolean amends = dice.percent(isWrong ? 70 : 10);
     if (amends) {
       Order.Settle before = (Order.Settle) other.order();

@@ -52,5 +52,7 @@ public enum Draw {
   /** The first ledger to lose its books is the cash root. */
   CASH_ROOT_LOST,
   /** Books are lost twice, most often back to the same backup. */
-  SECOND_LOSS
+  SECOND_LOSS,
+  /** A party of each deal changes its own accounts, about when it locks. */
+  REALLOCATIONS
 }

@@ -10,6 +10,12 @@ enum Attack {
   WATCH("parent watches", Verdict.MUST_FAIL),
   /** Credits arrive in a central account, and a program moves each to its desk at once. */
   SWEPT("...credits swept to desks", Verdict.MUST_FAIL),
+  /** Credits arrive in a central account, and a program at once has that account pay the trade. */
+  REALLOCATED("...trades reallocated", Verdict.MUST_FAIL),
+
+  /** Each desk has a credential, and the operator wants no pause for their sake. */
+  TRUSTED("...policy is outsiders", Verdict.MUST_FAIL),
+
   /** Each desk is a fund with a ledger of its own, which is short as a whole. */
   FUNDS("...desks are funds", Verdict.MUST_FAIL),
   TINY("...sends tiny credits", Verdict.MUST_FAIL),

@@ -1,5 +1,10 @@
 package org.tidewater.rigs.scenario.timing;
 
+import org.tidewater.ledger.command.Rights;
+import org.tidewater.ledger.command.Reallocation;
+import org.tidewater.ledger.command.Grant;
+import org.tidewater.ledger.command.CredentialName;
+import org.tidewater.ledger.command.Access;
 import static java.util.Objects.requireNonNull;
 import static org.tidewater.rigs.scenario.timing.BareNetwork.FIRM;
 import static org.tidewater.rigs.scenario.timing.BareNetwork.MARKET;
@@ -61,7 +66,7 @@ final class Round {
   private static final ClientId CLIENT = new ClientId("desks");
   private static final AccountPath MAIN = new AccountPath("main");
 
-  private record Deal(HashLock hash, Reference firms) {}
+  private record Deal(HashLock hash, Reference firms, Order.Settle order) {}
 
   private final Attack attack;
   private final Asset asset;
@@ -152,6 +157,11 @@ final class Round {
     if (!attack.hasPause()) {
       network.apply(FIRM, new Command.SetPause(Subtree.WHOLE, PausePolicy.OFF, Revision.FIRST));
     }
+    if (attack == Attack.TRUSTED) {
+      network.apply(
+          FIRM, new Command.SetPause(Subtree.WHOLE, PausePolicy.OUTSIDERS, Revision.FIRST));
+      IntStream.range(0, DESKS).forEach(this::issueReader);
+    }
     if (attack.tradesByName()) {
       network.exchangeCards();
     }
@@ -162,6 +172,18 @@ final class Round {
       }
     }
     network.runUntil(nowMillis() + 10_000);
+  }
+
+  private void issueReader(int desk) {
+    String name = desk(desk).value();
+    Grant grant =
+        new Grant(
+            new CredentialName(name),
+            new ClientId(name),
+            Rights.READER,
+            new Subtree(desk(desk)),
+            "%064x".formatted(desk));
+    network.apply(FIRM, new Access.Issue(grant));
   }
 
   private static LedgerName rootOf(Asset issued) {
@@ -191,21 +213,31 @@ final class Round {
   }
 
   private void fund(Deal deal, AccountPath desk, long units) {
-    HashLock credit = credit(attack == Attack.SWEPT ? MAIN : desk, units);
+    boolean isCentral = attack == Attack.SWEPT || attack == Attack.REALLOCATED;
+    HashLock credit = credit(isCentral ? MAIN : desk, units);
     linkObserver.suspect(credit);
     linkObserver.follow(deal.hash(), credit);
-    linkObserver.whenCredited(credit, () -> network.at(nowMillis(), () -> react(desk, units)));
+    linkObserver.whenCredited(credit, () -> network.at(nowMillis(), () -> react(deal, desk, units)));
   }
 
-  private void react(AccountPath desk, long units) {
+  private void react(Deal deal, AccountPath desk, long units) {
     if (attack == Attack.SWEPT) {
       move(desk, units);
+    } else if (attack == Attack.REALLOCATED) {
+      Order.Settle old = deal.order();
+      instruct(
+          FIRM, deal.firms(), Reallocation.of(old, 1, central(old.securities()), central(old.cash())));
     } else if (attack == Attack.CHATTY) {
       Split one = Split.of(asset, new Amount(1), desk);
       Order.Settle more =
           order(Side.RECEIVE, one, null, new Deadline(nowMillis() + CREDIT_TERM_MILLIS));
       instruct(FIRM, more.named(naming(MARKET, ByName.PLAIN)));
     }
+  }
+
+  private static Split central(@Nullable Split split) {
+    Leg leg = requireNonNull(split).leg();
+    return Split.of(leg.asset(), leg.amount(), MAIN);
   }
 
   private void planFunded(AccountPath desk, long goMillis) {
@@ -266,10 +298,10 @@ final class Round {
       return deal;
     }
     Instruction sale = instruct(sells ? ledgerOf(account) : MARKET, sold);
-    Order purchase = bought.withTicket(sale.ticket());
+    Order.Settle purchase = bought.withTicket(sale.ticket());
     Reference buyers = nextReference();
     network.at(buyerAtMillis, () -> instruct(sells ? MARKET : ledgerOf(account), buyers, purchase));
-    return new Deal(requireNonNull(sale.hash()), sells ? sale.reference() : buyers);
+    return new Deal(requireNonNull(sale.hash()), sells ? sale.reference() : buyers, sells ? sold : purchase);
   }
 
   /** Half have a common id. Credits stay by ticket, so that no other notes hide these. */
@@ -291,7 +323,7 @@ final class Round {
       Control release = new Control.Hold(CLIENT, reference, false, Revision.ANY);
       network.at(goMillis, () -> network.apply(holder, release));
     }
-    return new Deal(first, reference);
+    return new Deal(first, reference, sells ? sold : bought);
   }
 
   private static PartyNames naming(LedgerName counterparty, ByName terms) {

@@ -1,5 +1,6 @@
 package org.tidewater.server.http.control;
 
+import org.tidewater.ledger.LedgerReader;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.PauseSettings;
@@ -23,7 +24,7 @@ public final class PauseEndpoints {
   public static void show(Request request, Reply reply) {
     AccountPath account = request.parameter("account", AccountPath::new);
     ReadEndpoints.fresh(
-        request.caller(), ledger -> view(ledger.pausePolicies(), account), reply, reply::ok);
+        request.caller(), ledger -> view(ledger, account), reply, reply::ok);
   }
 
   public static void set(Request request, ByteBuf body, Reply reply) {
@@ -38,11 +39,13 @@ public final class PauseEndpoints {
         reply);
   }
 
-  private static PauseSettings view(PausePolicies policies, @Nullable AccountPath account) {
+  private static PauseSettings view(LedgerReader ledger, @Nullable AccountPath account) {
+    PausePolicies policies = ledger.pausePolicies();
     return new PauseSettings(
         view(policies.of(account)),
         policies.settings().stream().map(PauseEndpoints::view).toList(),
-        policies.revision().number());
+        policies.revision().number(),
+        PauseSettings.WhenLedgerShort.valueOf(ledger.pausesWhenAllShort(account).name()));
   }
 
   private static PauseSettings.Setting view(PausePolicies.Setting setting) {

@@ -1,0 +1,79 @@
+package org.tidewater.ledger.command;
+
+import org.jspecify.annotations.Nullable;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.ByteReader;
+
+/**
+ * Numbers the changes to an instruction's own accounts. Unlike an amendment's number, it is no part
+ * of the instruction's secret, so each version has the same hash. See journal/reallocation.md.
+ *
+ * @param number 0 for the accounts with which it was instructed or last amended
+ * @param first in the books, {@link OrderCodec#contentOf} version 0, by which a copy of that is known
+ */
+public record Reallocation(int number, int first) {
+  public static final int LAST = 999;
+  public static final Reallocation NONE = new Reallocation(0, 0);
+
+  public Reallocation {
+    if (number < 0 || number > LAST) {
+      throw new IllegalArgumentException("reallocations are numbered from 1 to " + LAST);
+    }
+  }
+
+  /** The request that gives an instruction with these terms those accounts. */
+  public static Order.Settle of(
+      Order.Settle terms, int number, @Nullable Split securities, @Nullable Split cash) {
+    SettleCopy copy = new SettleCopy(terms);
+    copy.securities = securities;
+    copy.cash = cash;
+    copy.remarks = terms.remarks().reallocated(new Reallocation(number, 0));
+    return copy.toOrder();
+  }
+
+  /** Whether the two differ at most in their accounts, and in the numbers of those. */
+  public static boolean sharesTerms(Order current, Order other) {
+    return current instanceof Order.Settle own
+        && other instanceof Order.Settle next
+        && hasTheSum(own.securities(), next.securities())
+        && hasTheSum(own.cash(), next.cash())
+        && withAccountsOf(own, next).isRepeatedBy(next);
+  }
+
+  private static boolean hasTheSum(@Nullable Split one, @Nullable Split other) {
+    return one == null || other == null
+        ? one == null && other == null
+        : one.leg().simplified().equals(other.leg().simplified());
+  }
+
+  /** For one that {@link #sharesTerms}: whether it is a copy of version 0. */
+  public static boolean isFirst(Order.Settle current, Order.Settle other) {
+    return OrderCodec.contentOf(withAccountsOf(current, other)) == firstContentOf(current);
+  }
+
+  /** {@link OrderCodec#contentOf} this order, as it was before any reallocation. */
+  public static int firstContentOf(Order.Settle order) {
+    return order.reallocation() == 0
+        ? OrderCodec.contentOf(order)
+        : order.remarks().reallocation().first();
+  }
+
+  /** The order that the books keep once they have taken {@code next}. */
+  public static Order.Settle applied(Order.Settle current, Order.Settle next) {
+    Reallocation version = new Reallocation(next.reallocation(), firstContentOf(current));
+    return withAccountsOf(current, next)
+        .remarked(next.amending(current).remarks().reallocated(version));
+  }
+
+  private static Order.Settle withAccountsOf(Order.Settle terms, Order.Settle other) {
+    return of(terms, other.reallocation(), other.securities(), other.cash());
+  }
+
+  void write(ByteWriter out) {
+    out.writeVarint(number).writeInt(first);
+  }
+
+  static Reallocation read(ByteReader in) {
+    return new Reallocation((int) in.readVarint(), in.readInt());
+  }
+}
