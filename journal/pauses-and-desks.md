@@ -27,7 +27,7 @@ A credential that is issued later can look up earlier trades, which did not paus
 
 ## Figures
 
-FIG2
+`scenario timing-leak --seed 1` passes with a best advantage of 0.19, as it did before. A new attack gives each of the 200 desks a credential and sets `outsiders`. The parent's advantage is 0.12 in securities and 0.14 in cash, which is what it has with no desk at all. The desk's attack is argued, and `PauseTest` shows both of its outcomes.
 
 The check is made only when a short trade is funded, so a plain trade pays nothing for it.
 

@@ -28,7 +28,7 @@ That alone would make the feature slow where it is most wanted: in a quiet secur
 
 We first thought of skipping the pause once the latest credit is a minute old. With credits five minutes apart, a program that polls every 90 s would then give each one away.
 
-`scenario timing-leak --seed 1` has a firm whose program reallocates each short trade to the account that has just been credited. FIG1
+`scenario timing-leak --seed 1` has a firm whose program reallocates each short trade to the account that has just been credited. The parent's best advantage is 0.12 in securities and 0.15 in cash, the same as when the program moves each credit to its desk.
 
 ## What is left
 
