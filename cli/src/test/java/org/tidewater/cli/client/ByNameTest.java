@@ -140,7 +140,7 @@ class ByNameTest {
 
     LiveNetwork.await(
         "it settles", () -> live.client(BIRCH).lookUp("block").join().status().isFinal());
-    assertThat(live.succeed("balances --ledger birch --account block/other"))
+    assertThat(live.succeed("balances --ledger birch block/other"))
         .containsPattern(LiveNetwork.SHARES + " +7\\b");
   }
 
