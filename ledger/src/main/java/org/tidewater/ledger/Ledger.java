@@ -42,6 +42,7 @@ import org.tidewater.ledger.listing.LockLister;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.oversight.Proposals;
 import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.partial.PartialPolicies;
 import org.tidewater.ledger.posting.AccountHistory;
 import org.tidewater.ledger.posting.LostSpans;
 import org.tidewater.ledger.posting.Postings;
@@ -377,6 +378,11 @@ public final class Ledger implements StateMachine {
   @Override
   public Pauses.WhenAllShort pausesWhenAllShort(@Nullable AccountPath account) {
     return parts.parties.allocator().pauses().whenAllShort(account);
+  }
+
+  @Override
+  public PartialPolicies partialPolicies() {
+    return parts.parties.partialPolicies();
   }
 
   @Override

@@ -41,7 +41,9 @@ public record InstructionRequest(
     @Nullable String allegement,
     @Nullable Integer amendment,
     @Nullable Integer reallocation,
-    @Nullable String accruedInterest) {
+    @Nullable String accruedInterest,
+    @Nullable String leastPart,
+    @Nullable Boolean whole) {
 
   /** Which way the securities go, or a cash payment's cash. */
   public enum Side {
@@ -80,7 +82,9 @@ public record InstructionRequest(
         (String) values.apply(InstructionField.ALLEGEMENT),
         (Integer) values.apply(InstructionField.AMENDMENT),
         (Integer) values.apply(InstructionField.REALLOCATION),
-        (String) values.apply(InstructionField.ACCRUED_INTEREST));
+        (String) values.apply(InstructionField.ACCRUED_INTEREST),
+        (String) values.apply(InstructionField.LEAST_PART),
+        (Boolean) values.apply(InstructionField.WHOLE));
   }
 
   public InstructionRequest with(InstructionField changed, @Nullable Object value) {
@@ -151,6 +155,8 @@ public record InstructionRequest(
     private int amendment;
     private int reallocation;
     private @Nullable String accruedInterest;
+    private @Nullable String leastPart;
+    private boolean whole;
 
     private Builder(String reference, Side side, Instant deadline) {
       this.reference = reference;
@@ -250,6 +256,18 @@ public record InstructionRequest(
       return this;
     }
 
+    /** The smallest quantity that may settle as a part. */
+    public Builder leastPart(Asset security, long units) {
+      this.leastPart = Decimals.format(security, units);
+      return this;
+    }
+
+    /** Whether it refuses to settle in parts. */
+    public Builder whole(boolean whole) {
+      this.whole = whole;
+      return this;
+    }
+
     public InstructionRequest build() {
       return new InstructionRequest(
           reference,
@@ -276,7 +294,9 @@ public record InstructionRequest(
           allegement,
           amendment == 0 ? null : amendment,
           reallocation == 0 ? null : reallocation,
-          accruedInterest);
+          accruedInterest,
+          leastPart,
+          whole ? true : null);
     }
 
     private Builder set(Asset asset, Part part) {

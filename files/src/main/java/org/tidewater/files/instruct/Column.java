@@ -31,6 +31,8 @@ enum Column {
   AMENDMENT,
   REALLOCATION,
   ACCRUED_INTEREST,
+  LEAST_PART,
+  WHOLE,
   BLOCK;
 
   private final String title = Json.name(this);

@@ -1,6 +1,7 @@
 package org.tidewater.files.instruct;
 
 import static java.util.Map.entry;
+import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
 import java.time.DateTimeException;
@@ -63,6 +64,8 @@ final class Sese023 {
           entry(Column.ALLEGEMENT, List.of(NOTES)),
           entry(Column.TRADE_DATE, List.of("TradDtls/TradDt/Dt/Dt", "TradDtls/TradDt/Dt/DtTm")),
           entry(Column.COMMON_ID, List.of("SttlmTpAndAddtlParams/CmonId")),
+          entry(Column.LEAST_PART, List.of(NOTES)),
+          entry(Column.WHOLE, List.of("SttlmParams/PrtlSttlmInd")),
           entry(Column.PRIORITY, List.of("SttlmParams/Prty/Nmrc")),
           entry(Column.HOLD, List.of("SttlmParams/HldInd/Ind", "SttlmParams/HldInd")));
 
@@ -85,6 +88,7 @@ final class Sese023 {
   private static final Pattern BY_NAME = Pattern.compile("(?<![^\\s,;])MATCH/(NAME)(?![^\\s,;.])");
   private static final Pattern AMENDMENT = Pattern.compile("(?<![^\\s,;])AMENDMENT/([^\\s,;]+)");
   private static final Pattern REALLOCATION = Pattern.compile("(?<![^\\s,;])REALLOCATION/([^\\s,;]+)");
+  private static final Pattern LEAST_PART = Pattern.compile("(?<![^\\s,;])LEASTPART/([^\\s,;]+)");
   private static final Pattern ALLEGEMENT = Pattern.compile("(?<![^\\s,;])ALLEGEMENT/([^\\s,;]+)");
 
   private static final Pattern TIME_WITH_OFFSET = Pattern.compile("[^T]*T[^Z+-]*[Z+-].*");
@@ -169,6 +173,10 @@ final class Sese023 {
     readMark(Column.BY_NAME, BY_NAME, _ -> "true");
     readMark(Column.AMENDMENT, AMENDMENT, Words::count);
     readMark(Column.REALLOCATION, REALLOCATION, Words::count);
+    readMark(Column.LEAST_PART, LEAST_PART, Sese023::decimal);
+    if (texts(requireNonNull(PATHS.get(Column.WHOLE))).contains("NPAR")) {
+      draft.set(Column.WHOLE, "true", UnaryOperator.identity());
+    }
     readMark(Column.ALLEGEMENT, ALLEGEMENT, UnaryOperator.identity());
     draft.readIfByName(rules -> {
       draft.set(Column.COMMON_ID, CommonIds.read(text(Column.COMMON_ID)), Sese023::id);

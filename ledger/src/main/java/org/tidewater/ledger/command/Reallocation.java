@@ -61,8 +61,9 @@ public record Reallocation(int number, int first) {
   /** The order that the books keep once they have taken {@code next}. */
   public static Order.Settle applied(Order.Settle current, Order.Settle next) {
     Reallocation version = new Reallocation(next.reallocation(), firstContentOf(current));
+    Remarks said = next.amending(current).remarks();
     return withAccountsOf(current, next)
-        .remarked(next.amending(current).remarks().reallocated(version));
+        .remarked(current.remarks().described(said.description(), said.parts()).reallocated(version));
   }
 
   private static Order.Settle withAccountsOf(Order.Settle terms, Order.Settle other) {

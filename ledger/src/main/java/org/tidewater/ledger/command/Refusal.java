@@ -67,6 +67,8 @@ public enum Refusal {
   NOTHING_TO_REALLOCATE("no open instruction has this reference; it may have settled or ended"),
   ONLY_ACCOUNTS(
       "a reallocation changes only accounts and their shares; repeat every other term as a look-up now shows it, the totals and the amendment's number too"),
+  GOES_IN_PARTS(
+      "it has begun to settle in parts, or has offered to and so needs one account a leg with parts turned on; move funds to its account instead"),
   REALLOCATION_LOST(
       "this has settled, and is booked to the accounts that it had before this reallocation; do not instruct it anew, but look it up and move what belongs elsewhere"),
   /** Worth retrying. */
@@ -195,7 +197,7 @@ public enum Refusal {
   HISTORY_FULL(
       "this ledger holds as many open and finished instructions as it may, until old ones pass their keeping time or an operator raises kept_instructions"),
   TOO_MANY_POLICIES(
-      "the ledger has reached its limit of 1,000 sub-trees with a pause of their own"),
+      "the ledger has reached its limit of 1,000 sub-trees with such a setting of their own"),
   /** Worth retrying. */
   MEMORY_FULL(
       "this ledger is at its memory limit, until open work ends or an operator raises memory_mib, or the heap of a process that is short"),

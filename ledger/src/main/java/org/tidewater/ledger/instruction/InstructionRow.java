@@ -14,6 +14,7 @@ import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Revision;
@@ -35,6 +36,7 @@ import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.value.Terms;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
@@ -69,6 +71,7 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
   private static final Field MAY_BE_WAITING = LAYOUT.flag();
   private static final Field PREDATES_LOSS = LAYOUT.flag();
   private static final Field AWAITS_CLAIM = LAYOUT.flag();
+  private static final Field DIVIDED = LAYOUT.flag();
   private static final Field INSTRUCTED_DEADLINE = LAYOUT.moment();
   private static final Field BLOCKERS = LAYOUT.bits(16);
   private static final Field SCALED_FOR = LAYOUT.bits(31);
@@ -186,7 +189,7 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
 
   /** Null unless it has replaced another version. */
   public @Nullable EarlierVersions earlier() {
-    return is(AMENDED) ? details().earlier() : null;
+    return is(AMENDED) ? details().extras().earlier() : null;
   }
 
   public void follow(EarlierVersions earlier) {
@@ -232,7 +235,8 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
 
   /** Takes an order that differs only in its accounts, or in its securities' decimals. */
   public void restate(Order.Settle order, Book book) {
-    long agreedUnits = cashUnits();
+    Division.Progress progress = division().progress();
+    long agreedUnits = progress == null ? cashUnits() : progress.cashUnits();
     Details old = details();
     set(WEIGHT, order.weight());
     replace(
@@ -241,8 +245,11 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
                 StoredOrder.encode(reference(), order, new ByteWriter()),
                 fill(OUT, order.gives(), book),
                 fill(IN, order.gets(), book))
-            .with(old.hold())
-            .after(old.earlier()));
+            .with(old.extras()));
+    if (progress != null) {
+      // An ISIN that is in issue keeps its decimals, so no part has settled. It begins again.
+      divide(division().at(null));
+    }
     if (paysOtherThan(agreedUnits)) {
       pay(agreedUnits, book);
     }
@@ -305,6 +312,60 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
     int second = cutOffSecond(calendar);
     long cutOffMillis = calendar.millisAt(calendar.firstOpenAfter(afterMillis, second), second);
     return new Deadline(Math.min(cutOffMillis, deadline().epochMillis()));
+  }
+
+  // Its parts.
+
+  /** Whether either side has offered parts, or one has been found. */
+  public boolean isDivided() {
+    return is(DIVIDED);
+  }
+
+  public Division division() {
+    return isDivided() ? details().extras().division() : Division.NONE;
+  }
+
+  public void divide(Division next) {
+    set(DIVIDED, true);
+    replace(details().with(next));
+  }
+
+  public boolean isInParts() {
+    return division().progress() != null;
+  }
+
+  /** The units of a leg that have yet to settle, with those of the live attempt. */
+  public long remaining(Direction direction) {
+    Division.Progress progress = division().progress();
+    return progress == null ? units(direction) : progress.remainingIn(tree(direction));
+  }
+
+  /** For a trade with one account on each leg, and no claim on funds. */
+  public void takePart(long quantity, long cashUnits) {
+    setUnits(directionIn(Tree.SECURITIES), quantity);
+    setUnits(directionIn(Tree.CASH), cashUnits);
+  }
+
+  /** Whether both legs of its live part are booked, and that is not the last. */
+  public boolean awaitsNextPart() {
+    return isDivided() && !lacksALeg() && remaining(securities()) > units(securities());
+  }
+
+  /** With its live part, if both legs of that are booked. Null unless it is in parts. */
+  public Division.@Nullable Progress progress() {
+    Division.Progress before = division().progress();
+    return before == null || lacksALeg()
+        ? before
+        : before.after(new Match.Part(hash(), units(securities()), cashUnits(), decidedMillis()));
+  }
+
+  /** The direction of a trade's securities. */
+  public Direction securities() {
+    return directionIn(Tree.SECURITIES);
+  }
+
+  private Direction directionIn(Tree tree) {
+    return tree(OUT) == tree ? OUT : IN;
   }
 
   // How far it has come.
@@ -411,7 +472,7 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
   }
 
   public HoldState hold() {
-    return is(WAS_HELD) ? details().hold() : HoldState.NEVER_HELD;
+    return is(WAS_HELD) ? details().extras().hold() : HoldState.NEVER_HELD;
   }
 
   public void setHold(HoldState hold) {

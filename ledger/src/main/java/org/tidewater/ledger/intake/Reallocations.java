@@ -1,5 +1,8 @@
 package org.tidewater.ledger.intake;
 
+import org.tidewater.ledger.partial.PartialPolicies;
+import java.util.List;
+import org.tidewater.ledger.command.Allocation;
 import static java.util.Objects.requireNonNull;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.command.Standing;
@@ -20,7 +23,7 @@ import org.tidewater.ledger.lifecycle.Changes;
  * A reallocation is an open instruction sent again with other accounts of its own. The party keeps
  * its row, its match and any EXPECT, so no other ledger hears of it.
  */
-public record Reallocations(InstructionTable table, Changes changes) {
+public record Reallocations(InstructionTable table, Changes changes, PartialPolicies partials) {
   private static final Result CONFLICT =
       new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
 
@@ -33,7 +36,7 @@ public record Reallocations(InstructionTable table, Changes changes) {
   }
 
   /** The answer to such a request, or null if it may go on to change the open row. */
-  static @Nullable Result answer(
+  @Nullable Result answer(
       @Nullable Instruction current, @Nullable InstructionRow open, Order order) {
     if (current == null) {
       return refuse(Refusal.NOTHING_TO_REALLOCATE);
@@ -53,17 +56,26 @@ public record Reallocations(InstructionTable table, Changes changes) {
     return reason == null ? null : refuse(reason);
   }
 
-  private static @Nullable Refusal whyNot(InstructionRow row, Order.Settle now, Order.Settle next) {
+  private @Nullable Refusal whyNot(InstructionRow row, Order.Settle now, Order.Settle next) {
     if (row.predatesLoss()) {
       return Refusal.PREDATES_LOSS;
     } else if (row.isHeld() && row.hold().cause() == Standing.Cause.REJECTED) {
       return Refusal.NOT_APPROVED;
+    } else if (row.isInParts()
+        || (row.division().own() != null && !(maySplit(next.securities()) && maySplit(next.cash())))) {
+      return Refusal.GOES_IN_PARTS;
     }
     // The row takes new decimals only once it has no EXPECT out.
     Split shares = now.securities();
     boolean hasItsScale =
         shares == null || shares.asset().equals(requireNonNull(next.securities()).asset());
     return row.isOpen() && !row.hasLock() && hasItsScale ? null : Refusal.ATTEMPT_UNDER_WAY;
+  }
+
+  /** An offer of parts cannot be taken back, and shows the balance of whichever account pays. */
+  private boolean maySplit(@Nullable Split leg) {
+    List<Allocation> shares = requireNonNull(leg).allocations();
+    return shares.size() == 1 && partials.of(shares.getFirst().account());
   }
 
   private static Result refuse(Refusal reason) {

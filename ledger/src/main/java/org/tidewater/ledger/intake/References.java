@@ -24,7 +24,8 @@ public record References(
     InstructionTable table,
     InstructionViews views,
     PastRefusals refusals,
-    Amendments amendments) {
+    Amendments amendments,
+    Reallocations reallocations) {
   private static final Result CONFLICT =
       new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
   private static final Result TWIN = new Result.Refused(Refusal.TWIN_REFERENCE, Field.REFERENCE);
@@ -77,7 +78,7 @@ public record References(
             ? views.of(open, enough)
             : archive.find(request.client(), request.reference(), enough);
     if (Reallocations.concern(earlier, request.order())) {
-      Result answer = Reallocations.answer(earlier, open, request.order());
+      Result answer = reallocations.answer(earlier, open, request.order());
       return answer != null ? answer : whyBarred(request);
     } else if (Amendments.concern(earlier, request.order())) {
       Result answer = amendments.answer(earlier, open, request.order());

@@ -67,6 +67,8 @@ import org.tidewater.ledger.operate.Restrictions;
 import org.tidewater.ledger.operate.Roster;
 import org.tidewater.ledger.oversight.Oversight;
 import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.partial.PartialPolicies;
+import org.tidewater.ledger.partial.Partials;
 import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.recovery.Claims;
@@ -106,6 +108,7 @@ public final class Parties {
   private final Guesses guesses;
   private final Revocations revocations;
   private final Naming naming;
+  private final Partials partials;
   private final OpenWorkLister openWork;
   private final Sponsorship sponsorship;
   private final Arrivals arrivals;
@@ -203,13 +206,26 @@ public final class Parties {
             parents,
             new Proofs(counterparties, context.levels()));
     Attempts<InstructionRow> attempts = sponsorship.attempts();
+    partials =
+        new Partials(
+            context,
+            book,
+            table,
+            timers,
+            dues,
+            attempts,
+            allocator,
+            readiness,
+            gate,
+            naming,
+            sweeps.newSweep());
     Traces traces =
         new Traces(context, archive, table, naming, rebuild.suspense(), rebuild.searches());
     lostWork =
         new LostWork(
-            context, book, archive, rebuild, table, timers, attempts, days, naming, oversight,
-            traces, driver);
-    precautions = new Precautions(context, archive, credentials, allocator, lostWork);
+            context, book, archive, rebuild, table, timers, attempts, days, naming, partials,
+            oversight, traces, driver);
+    precautions = new Precautions(context, archive, credentials, allocator, partials, lostWork);
     arrivals =
         new Arrivals(
             context, book, archive, table, timers, sweeps, footprint, dues, allocator, days,
@@ -244,6 +260,7 @@ public final class Parties {
             rescaling,
             naming,
             revocations,
+            partials,
             departures);
     advance = driver::advance;
     Changes changes =
@@ -253,7 +270,8 @@ public final class Parties {
     PastRefusals refusals = new PastRefusals(archive);
     Amendments amendments =
         new Amendments(table, days, naming, revocations, arrivals, departures, driver, refusals);
-    References references = new References(context, archive, table, views, refusals, amendments);
+    Reallocations reallocations = new Reallocations(table, changes, partials.policies());
+    References references = new References(context, archive, table, views, refusals, amendments, reallocations);
     Vetting vetting =
         new Vetting(
             context, book, archive, credentials, table, footprint, parents, pacer, days, naming);
@@ -284,7 +302,7 @@ public final class Parties {
             claims,
             refusals,
             amendments,
-            new Reallocations(table, changes),
+            reallocations,
             credentials,
             oversight);
     Controls controls =
@@ -294,6 +312,7 @@ public final class Parties {
             context,
             book,
             allocator,
+            partials,
             journal,
             restrictions,
             roster,
@@ -409,6 +428,10 @@ public final class Parties {
     return allocator;
   }
 
+  public PartialPolicies partialPolicies() {
+    return partials.policies();
+  }
+
   public OpenWorkLister openWork() {
     return openWork;
   }
@@ -476,6 +499,7 @@ public final class Parties {
     if (sweeps.isAnyUnderWay()) {
       wakeups.runTimers();
       rescaling.runTimers();
+      partials.runTimers();
     }
     revocations.runTimers();
     gate.runCrowds();
@@ -513,6 +537,7 @@ public final class Parties {
     sections.addAll(naming.sections());
     sections.add(guesses.section());
     sections.add(heardDates.section());
+    sections.addAll(partials.sections());
     return sections;
   }
 

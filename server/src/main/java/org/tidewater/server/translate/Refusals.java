@@ -160,7 +160,7 @@ public final class Refusals {
       case DECIDED_OTHERWISE -> ErrorCode.ALREADY_DECIDED;
       case OWN_PROPOSAL, ALLEGEMENT_FORBIDDEN -> ErrorCode.FORBIDDEN;
       case TOO_MANY_PROPOSALS -> ErrorCode.OVERLOADED;
-      case ALREADY_MATCHED -> ErrorCode.ALREADY_MATCHED;
+      case ALREADY_MATCHED, GOES_IN_PARTS -> ErrorCode.ALREADY_MATCHED;
       case ATTEMPT_UNDER_WAY, JUST_LISTED, GROUNDS_CHANGED -> ErrorCode.OVERLOADED;
       case BOOKS_LOST -> ErrorCode.BOOKS_LOST;
       case NOTHING_TO_CLAIM -> ErrorCode.NOT_FOUND;
