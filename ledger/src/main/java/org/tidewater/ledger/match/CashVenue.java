@@ -302,10 +302,11 @@ public final class CashVenue implements Venue {
 
   /** Timers run before each command, so a match that is still here is before its T. */
   private void decide(OpenRecord match, Secret secret, Memo shares) {
-    Memo cash = down.memoOf(relay.records().paymentOf(match), match);
-    toSecurities.send(new Message.Decided(match.attempt(), secret, cash));
+    OpenRecord payment = relay.records().paymentOf(match);
+    toSecurities.sendDecided(match, secret, down.memoOf(payment, match));
     matcher.settle(
         match,
+        payment,
         secret,
         toSecurities instanceof Bridge.Remote roots
             ? new Receipt.Decision(roots.link().sent(), shares)
