@@ -1,6 +1,5 @@
 package org.tidewater.cli;
 
-import org.tidewater.cli.client.ReallocateCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
@@ -32,6 +31,7 @@ import org.tidewater.cli.client.NewProfileCommand;
 import org.tidewater.cli.client.OpenCommand;
 import org.tidewater.cli.client.PendingCommand;
 import org.tidewater.cli.client.PrioritiseCommand;
+import org.tidewater.cli.client.ReallocateCommand;
 import org.tidewater.cli.client.RedeemCommand;
 import org.tidewater.cli.client.ReleaseCommand;
 import org.tidewater.cli.client.SendCommand;

@@ -1,8 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.liquidity.Pauses.WhenAllShort;
-import org.tidewater.ledger.command.CredentialName;
-import org.tidewater.ledger.command.Access;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -22,10 +19,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.CredentialName;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PausePolicy;
@@ -37,6 +36,7 @@ import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.liquidity.Pauses.WhenAllShort;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
@@ -417,7 +417,8 @@ class PauseTest {
   void norForADeskThatSeesNoAccountOfTheTrade() {
     Orders.giveADesk(net, "alpha", RESERVE);
     assertThat(net.ledgers.get("alpha").pausesWhenAllShort(RESERVE)).isEqualTo(WhenAllShort.ALWAYS);
-    assertThat(net.ledgers.get("alpha").pausesWhenAllShort(MAIN)).isEqualTo(WhenAllShort.WITH_A_DESK);
+    assertThat(net.ledgers.get("alpha").pausesWhenAllShort(MAIN))
+        .isEqualTo(WhenAllShort.WITH_A_DESK);
     assertGoesAtOnceIfAllWasShort();
   }
 

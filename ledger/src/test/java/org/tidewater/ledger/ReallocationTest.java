@@ -1,40 +1,40 @@
 package org.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import org.tidewater.ledger.command.Subtree;
-import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.command.Standing;
-import org.tidewater.ledger.command.Split;
-import org.tidewater.ledger.command.Rights;
-import org.tidewater.ledger.command.Revision;
-import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.command.Refusal;
-import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.Reallocation;
-import org.tidewater.ledger.command.Order;
-import org.tidewater.protocol.message.Message;
-import java.util.List;
-import org.tidewater.protocol.value.Leg;
-import org.tidewater.ledger.command.Grant;
-import java.util.function.Function;
-import org.tidewater.ledger.command.CredentialName;
-import org.tidewater.ledger.command.ClientId;
-import org.tidewater.protocol.value.Asset;
-import java.util.ArrayList;
-import org.tidewater.ledger.command.Approving;
-import org.tidewater.ledger.command.ApprovalRule;
-import org.tidewater.protocol.value.Amount;
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.ledger.command.Access;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ApprovalRule;
+import org.tidewater.ledger.command.Approving;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CredentialName;
+import org.tidewater.ledger.command.Grant;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reallocation;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Rights;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Standing;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Leg;
 
 /** A party changes its own accounts on an open instruction. */
 class ReallocationTest extends NamedDesks {
@@ -54,13 +54,16 @@ class ReallocationTest extends NamedDesks {
 
     List<AccountPath> others = new ArrayList<>(buyers);
     others.set(0, MAIN);
-    assertTaken(reallocate(purchase, 1, on(SHARE, 10, buyers.get(3)), Orders.spread(EURO, others, 250)));
+    assertTaken(
+        reallocate(purchase, 1, on(SHARE, 10, buyers.get(3)), Orders.spread(EURO, others, 250)));
     talkLater();
 
     assertAll(Status.SETTLED, sale, purchase);
     assertThat(held("beta", buyers.get(3), SHARE)).isEqualTo(10);
     assertThat(held("beta", buyers.get(3), EURO)).isZero();
-    assertThat(net.balance("beta", EURO)).as("with the seller's extra euro").isEqualTo(1_000_000 - 10_100);
+    assertThat(net.balance("beta", EURO))
+        .as("with the seller's extra euro")
+        .isEqualTo(1_000_000 - 10_100);
     assertNothingIsLeft();
   }
 
@@ -108,10 +111,14 @@ class ReallocationTest extends NamedDesks {
 
     assertRepeat(send(sale, (Order.Settle) sale.first.order()));
     assertRepeat(reallocate(sale, 2, on(SHARE, 10, sellers.get(2)), cash));
-    assertRefused(reallocate(sale, 0, on(SHARE, 10, sellers.get(2)), cash), Refusal.REFERENCE_CONFLICT);
-    assertRefused(reallocate(sale, 1, on(SHARE, 10, sellers.get(1)), cash), Refusal.REVISION_CONFLICT);
-    assertRefused(reallocate(sale, 2, on(SHARE, 10, sellers.get(1)), cash), Refusal.REVISION_CONFLICT);
-    assertThat(((Order.Settle) sale.now().order()).securities()).isEqualTo(on(SHARE, 10, sellers.get(2)));
+    assertRefused(
+        reallocate(sale, 0, on(SHARE, 10, sellers.get(2)), cash), Refusal.REFERENCE_CONFLICT);
+    assertRefused(
+        reallocate(sale, 1, on(SHARE, 10, sellers.get(1)), cash), Refusal.REVISION_CONFLICT);
+    assertRefused(
+        reallocate(sale, 2, on(SHARE, 10, sellers.get(1)), cash), Refusal.REVISION_CONFLICT);
+    assertThat(((Order.Settle) sale.now().order()).securities())
+        .isEqualTo(on(SHARE, 10, sellers.get(2)));
 
     assertTaken(sale().shares(11).amend(sale, 1));
     assertRepeat(send(sale, (Order.Settle) sale.first.order()));
@@ -139,9 +146,11 @@ class ReallocationTest extends NamedDesks {
   void oneThatWasRefusedDoesNotActOnceItsAccountIsOpened() {
     Handle sale = shortSale();
     AccountPath unknown = new AccountPath("later");
-    assertRefused(reallocate(sale, 1, on(SHARE, 10, unknown), split(EURO, 10_000)), Refusal.UNKNOWN_ACCOUNT);
+    assertRefused(
+        reallocate(sale, 1, on(SHARE, 10, unknown), split(EURO, 10_000)), Refusal.UNKNOWN_ACCOUNT);
     net.apply("alpha", new Command.Open(unknown));
-    assertRefused(reallocate(sale, 1, on(SHARE, 10, unknown), split(EURO, 10_000)), Refusal.UNKNOWN_ACCOUNT);
+    assertRefused(
+        reallocate(sale, 1, on(SHARE, 10, unknown), split(EURO, 10_000)), Refusal.UNKNOWN_ACCOUNT);
   }
 
   @Test
@@ -176,7 +185,8 @@ class ReallocationTest extends NamedDesks {
                 "alpha",
                 new Access.Signed(
                     desk,
-                    new Command.Instruct(desk.client(), new Reference("own"), one, net.drawSecret())));
+                    new Command.Instruct(
+                        desk.client(), new Reference("own"), one, net.drawSecret())));
     assertTaken(send.apply(order));
 
     assertRefused(
@@ -190,7 +200,8 @@ class ReallocationTest extends NamedDesks {
     net.apply(
         "alpha",
         new Approving.SetRule(
-            new ApprovalRule(true, false, false, List.of(new ApprovalRule.Ceiling(EURO, new Amount(1)))),
+            new ApprovalRule(
+                true, false, false, List.of(new ApprovalRule.Ceiling(EURO, new Amount(1)))),
             Revision.FIRST));
     Handle sale = shortSale();
     purchase().send();
@@ -203,7 +214,8 @@ class ReallocationTest extends NamedDesks {
     assertThat(sale.now().standing().cause()).isEqualTo(Standing.Cause.APPROVAL);
     decide(false);
 
-    assertRefused(reallocate(sale, 2, on(SHARE, 10, empty), split(EURO, 10_000)), Refusal.NOT_APPROVED);
+    assertRefused(
+        reallocate(sale, 2, on(SHARE, 10, empty), split(EURO, 10_000)), Refusal.NOT_APPROVED);
   }
 
   @Test
@@ -245,8 +257,16 @@ class ReallocationTest extends NamedDesks {
 
   private void decide(boolean approves) {
     String id =
-        net.ledgers.get("alpha").proposals().waiting("", net.nowMillis).findAny().orElseThrow().id();
-    Command word = new Access.FromFile(new ClientId("bob"), Rights.OPERATOR, new Approving.Decide(id, approves));
+        net.ledgers
+            .get("alpha")
+            .proposals()
+            .waiting("", net.nowMillis)
+            .findAny()
+            .orElseThrow()
+            .id();
+    Command word =
+        new Access.FromFile(
+            new ClientId("bob"), Rights.OPERATOR, new Approving.Decide(id, approves));
     assertThat(net.apply("alpha", word)).isEqualTo(Result.DONE);
   }
 

@@ -1,31 +1,31 @@
 package org.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.command.Split;
-import org.tidewater.ledger.command.Side;
-import org.tidewater.protocol.value.Scope;
-import org.tidewater.ledger.command.Refusal;
-import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.Reallocation;
-import org.tidewater.ledger.command.PartyNames;
-import org.tidewater.protocol.value.PartyName;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.tidewater.ledger.command.Order;
-import org.tidewater.protocol.value.Leg;
-import org.tidewater.ledger.command.ByName;
-import org.junit.jupiter.api.BeforeEach;
-import org.tidewater.protocol.value.Amount;
-import org.tidewater.ledger.command.AccountPath;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
 
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartyNames;
+import org.tidewater.ledger.command.Reallocation;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.Scope;
 
 /** A sale from an empty account settled from another, in books that were then lost. */
 class RebuildReallocationTest extends RebuildFixture {
@@ -87,7 +87,13 @@ class RebuildReallocationTest extends RebuildFixture {
     Handle seller = net.new Handle("alpha", net.apply("alpha", first));
     Order.Settle purchase =
         new Order.Settle(
-            Side.RECEIVE, split(SHARE, 40), split(EURO, 400), sale.deadline(), Scope.NETWORK, 0, null);
+            Side.RECEIVE,
+            split(SHARE, 40),
+            split(EURO, 400),
+            sale.deadline(),
+            Scope.NETWORK,
+            0,
+            null);
     net.instruct(
         "beta", isByName ? purchase.named(naming("alpha")) : purchase.withTicket(seller.ticket()));
     net.pass(2_000);

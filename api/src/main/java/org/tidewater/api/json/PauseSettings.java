@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param whenLedgerShort whether that account's trades pause even if the whole ledger was short.
  *     Absent before 0.6.0
  */
-public record PauseSettings(Policy policy, List<Setting> subtrees, long pauseRevision, @Nullable WhenLedgerShort whenLedgerShort) {
+public record PauseSettings(
+    Policy policy,
+    List<Setting> subtrees,
+    long pauseRevision,
+    @Nullable WhenLedgerShort whenLedgerShort) {
   /** The parent knows when a whole ledger is short, so a pause then hides it only from desks. */
   public enum WhenLedgerShort {
     ALWAYS,

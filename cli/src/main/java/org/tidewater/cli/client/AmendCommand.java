@@ -55,7 +55,8 @@ public final class AmendCommand extends LedgerCommand {
     InstructionState state = client.desk().lookUp(reference, Consistency.AS_IT_STANDS).join();
     InstructionRequest current = state.instruction();
     if (current == null || !current.goesByName()) {
-      note("Only a trade by name can be amended. Use reallocate for other accounts, or cancel it and instruct another.");
+      note(
+          "Only a trade by name can be amended. Use reallocate for other accounts, or cancel it and instruct another.");
       return false;
     }
     // A second run finds its own change made, and only repeats it.

@@ -1,6 +1,5 @@
 package org.tidewater.cli.client;
 
-import org.tidewater.api.json.PauseSettings;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -21,6 +20,7 @@ import org.tidewater.api.json.CredentialRole;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.IssuedCredential;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.json.PauseSettings;
 import org.tidewater.api.text.Tokens;
 import org.tidewater.cli.command.FolderLock;
 import picocli.CommandLine.Command;

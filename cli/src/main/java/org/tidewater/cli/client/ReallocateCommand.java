@@ -1,26 +1,26 @@
 package org.tidewater.cli.client;
 
-import java.util.stream.Stream;
-import java.util.Set;
-import org.tidewater.api.json.Receipt;
-import java.util.Objects;
-import java.util.Map;
-import java.util.List;
-import java.util.LinkedHashMap;
-import org.tidewater.api.client.LedgerClient;
-import org.tidewater.api.json.InstructionStatus;
-import org.tidewater.api.json.InstructionRequest;
-import org.tidewater.api.json.InstructionField;
-import java.util.EnumSet;
-import org.tidewater.api.json.Consistency;
-import java.util.Collections;
-import java.math.BigDecimal;
 import static org.tidewater.api.json.InstructionField.CASH_ACCOUNT;
 import static org.tidewater.api.json.InstructionField.CASH_ALLOCATIONS;
 import static org.tidewater.api.json.InstructionField.SECURITIES_ACCOUNT;
 import static org.tidewater.api.json.InstructionField.SECURITIES_ALLOCATIONS;
 
+import java.math.BigDecimal;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.InstructionField;
+import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Share;
+import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.Receipt;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -47,7 +47,8 @@ public final class ReallocateCommand extends LedgerCommand {
   @Option(
       names = "--replace",
       paramLabel = "OLD=NEW",
-      description = "Gives one account's share of both legs to another, which may have a share too.")
+      description =
+          "Gives one account's share of both legs to another, which may have a share too.")
   private List<String> replacements = List.of();
 
   @Spec

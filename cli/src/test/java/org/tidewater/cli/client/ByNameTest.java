@@ -124,17 +124,27 @@ class ByNameTest {
     InstructionRequest now = live.client(BIRCH).lookUp("block").join().instruction();
     assertThat(now.reallocation()).isEqualTo(1);
     assertThat(now.cashAllocations().getLast().account()).isEqualTo("block/other");
-    assertThat(live.fail("amend --ledger birch block --account " + ACCOUNT + " --cash-account " + ACCOUNT))
+    assertThat(
+            live.fail(
+                "amend --ledger birch block --account " + ACCOUNT + " --cash-account " + ACCOUNT))
         .contains("already_matched", "reallocation");
 
-    String row = "block,buy,%s,USD,%s,alder,true,2,true,".formatted(LiveNetwork.SHARES, now.deadline());
+    String row =
+        "block,buy,%s,USD,%s,alder,true,2,true,".formatted(LiveNetwork.SHARES, now.deadline());
     Path file =
         Files.writeString(
             folder.resolve("block.csv"),
             "reference,side,isin,currency,deadline,counterparty,hold,reallocation,block,"
                 + "securities_account,cash_account,quantity,amount\n"
-                + row + "block/other," + ACCOUNT + ",7,70.00\n"
-                + row + ACCOUNT + "," + ACCOUNT + ",40,400.00\n");
+                + row
+                + "block/other,"
+                + ACCOUNT
+                + ",7,70.00\n"
+                + row
+                + ACCOUNT
+                + ","
+                + ACCOUNT
+                + ",40,400.00\n");
     live.succeed("instruct --ledger birch " + file);
     live.succeed("release --ledger birch block");
 

@@ -204,7 +204,8 @@ class InstructionFieldsTest {
     for (InstructionField field : given(PLAIN)) {
       if (field != InstructionField.SIDE) {
         assertThat(console("index.html")).contains("name=\"" + field.title() + "\"");
-        assertThat(console("instruct.js") + console("reallocation.js")).containsPattern("('|typed\\.)" + field.title() + "\\b");
+        assertThat(console("instruct.js") + console("reallocation.js"))
+            .containsPattern("('|typed\\.)" + field.title() + "\\b");
       }
     }
   }

@@ -95,9 +95,7 @@ class ConsoleAmendTest extends ConsoleFixture {
   void changeAccountsMakesABlockOfOneThatHasATicket() {
     fund(ALDER, "split/main");
     InstructionRequest sale =
-        byName("split")
-            .with(InstructionField.BY_NAME, null)
-            .with(InstructionField.COMMON_ID, null);
+        byName("split").with(InstructionField.BY_NAME, null).with(InstructionField.COMMON_ID, null);
     String ticket = colleague.instruct(sale).join().ticket();
     show("split");
     browser.click("#detail", "Change accounts");
@@ -105,8 +103,7 @@ class ConsoleAmendTest extends ConsoleFixture {
     browser.click("#reallocate", "Change accounts");
     browser.sees("#reallocate .problem", "the allocations add up to 3");
 
-    browser.fill(
-        "#reallocate", "securities_account", "split/main=3 " + LiveNetwork.ACCOUNT + "=7");
+    browser.fill("#reallocate", "securities_account", "split/main=3 " + LiveNetwork.ACCOUNT + "=7");
     browser.click("#reallocate", "Change accounts");
 
     browser.sees("#detail", "split/main");

@@ -124,7 +124,8 @@ final class ColumnSynonyms {
           BY_NAME,
           TRADE_DATE,
           ALLEGEMENT,
-          AMENDMENT, REALLOCATION,
+          AMENDMENT,
+          REALLOCATION,
           ACCRUED_INTEREST,
           BLOCK ->
           "";

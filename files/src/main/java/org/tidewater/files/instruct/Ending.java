@@ -129,7 +129,8 @@ final class Ending {
       case SETTLEMENT_DATE -> cell.isEmpty() || dateMayGoOn(cell, isShort);
       case LEAST_PART ->
           !cell.isEmpty() && numberMayGoOn(cell, rules.decimalsOf(layout.text(row, Column.ISIN)));
-      case PRIORITY, INTERNAL, HOLD, WHOLE, BY_NAME, ALLEGEMENT, AMENDMENT, REALLOCATION, BLOCK -> cell.isEmpty();
+      case PRIORITY, INTERNAL, HOLD, WHOLE, BY_NAME, ALLEGEMENT, AMENDMENT, REALLOCATION, BLOCK ->
+          cell.isEmpty();
     };
   }
 

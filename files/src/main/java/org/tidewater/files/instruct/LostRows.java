@@ -31,7 +31,8 @@ public final class LostRows {
   private static final List<InstructionField> FIELDS =
       Stream.of(InstructionField.values())
           .filter(field -> field.form() != InstructionField.Form.ALLOCATIONS)
-          .filter(field -> field != InstructionField.ALLEGEMENT && field != InstructionField.REALLOCATION)
+          .filter(field ->
+              field != InstructionField.ALLEGEMENT && field != InstructionField.REALLOCATION)
           .toList();
 
   private static final String UNFIT =

@@ -87,7 +87,8 @@ final class Sese023 {
 
   private static final Pattern BY_NAME = Pattern.compile("(?<![^\\s,;])MATCH/(NAME)(?![^\\s,;.])");
   private static final Pattern AMENDMENT = Pattern.compile("(?<![^\\s,;])AMENDMENT/([^\\s,;]+)");
-  private static final Pattern REALLOCATION = Pattern.compile("(?<![^\\s,;])REALLOCATION/([^\\s,;]+)");
+  private static final Pattern REALLOCATION =
+      Pattern.compile("(?<![^\\s,;])REALLOCATION/([^\\s,;]+)");
   private static final Pattern LEAST_PART = Pattern.compile("(?<![^\\s,;])LEASTPART/([^\\s,;]+)");
   private static final Pattern ALLEGEMENT = Pattern.compile("(?<![^\\s,;])ALLEGEMENT/([^\\s,;]+)");
 

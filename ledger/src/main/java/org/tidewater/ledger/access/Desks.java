@@ -1,8 +1,8 @@
 package org.tidewater.ledger.access;
 
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import java.util.Map;
 import org.tidewater.ledger.command.AccountPath;
 
 /** The sub-trees to which valid credentials are limited. It follows from the credentials. */

@@ -24,7 +24,9 @@ public record Subject(int kind, String owner, String text) {
     return new Subject(1, client.value(), reference.composed());
   }
 
-  /** Each later version is answered apart from its instruction, whose reference is in use anyway. */
+  /**
+   * Each later version is answered apart from its instruction, whose reference is in use anyway.
+   */
   public static Subject of(Command.Instruct request) {
     int amendment = request.order().amendment();
     int reallocation = request.order().reallocation();

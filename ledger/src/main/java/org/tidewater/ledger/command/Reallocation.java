@@ -1,15 +1,16 @@
 package org.tidewater.ledger.command;
 
 import org.jspecify.annotations.Nullable;
-import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Numbers the changes to an instruction's own accounts. Unlike an amendment's number, it is no part
  * of the instruction's secret, so each version has the same hash. See journal/reallocation.md.
  *
  * @param number 0 for the accounts with which it was instructed or last amended
- * @param first in the books, {@link OrderCodec#contentOf} version 0, by which a copy of that is known
+ * @param first in the books, {@link OrderCodec#contentOf} version 0, by which a copy of that is
+ *     known
  */
 public record Reallocation(int number, int first) {
   public static final int LAST = 999;
@@ -63,7 +64,8 @@ public record Reallocation(int number, int first) {
     Reallocation version = new Reallocation(next.reallocation(), firstContentOf(current));
     Remarks said = next.amending(current).remarks();
     return withAccountsOf(current, next)
-        .remarked(current.remarks().described(said.description(), said.parts()).reallocated(version));
+        .remarked(
+            current.remarks().described(said.description(), said.parts()).reallocated(version));
   }
 
   private static Order.Settle withAccountsOf(Order.Settle terms, Order.Settle other) {

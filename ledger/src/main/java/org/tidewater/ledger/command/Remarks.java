@@ -67,11 +67,13 @@ public record Remarks(
   }
 
   public Remarks in(@Nullable Pool other) {
-    return new Remarks(accruedUnits, priorityRevision, description, other, parts, partRule, reallocation);
+    return new Remarks(
+        accruedUnits, priorityRevision, description, other, parts, partRule, reallocation);
   }
 
   public Remarks splitting(PartRule rule) {
-    return new Remarks(accruedUnits, priorityRevision, description, pool, parts, rule, reallocation);
+    return new Remarks(
+        accruedUnits, priorityRevision, description, pool, parts, rule, reallocation);
   }
 
   Remarks reallocated(Reallocation version) {

@@ -31,7 +31,8 @@ public final class RecentCredits {
 
   // An asset's row is the asset, how many words follow, the ledger's unlocked total before its
   // latest credit, then for each class the time of the latest credit and the gap. After a return
-  // the total is unknown. Its word then has that time inverted, which is above any total if unsigned.
+  // the total is unknown. Its word then has that time inverted, which is above any total if
+  // unsigned.
   private static final int ASSET = 0;
   private static final int LENGTH = 1;
   private static final int TOTAL_BEFORE = 2;

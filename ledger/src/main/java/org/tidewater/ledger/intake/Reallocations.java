@@ -1,23 +1,24 @@
 package org.tidewater.ledger.intake;
 
-import org.tidewater.ledger.partial.PartialPolicies;
-import java.util.List;
-import org.tidewater.ledger.command.Allocation;
 import static java.util.Objects.requireNonNull;
-import org.tidewater.ledger.command.Subtree;
-import org.tidewater.ledger.command.Standing;
-import org.tidewater.ledger.command.Split;
-import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.command.Refusal;
-import org.tidewater.ledger.command.Reallocation;
-import org.tidewater.ledger.command.Order;
+
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.instruction.InstructionTable;
-import org.tidewater.ledger.instruction.InstructionRow;
-import org.tidewater.ledger.command.Instruction;
-import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reallocation;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Standing;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.instruction.InstructionRow;
+import org.tidewater.ledger.instruction.InstructionTable;
 import org.tidewater.ledger.lifecycle.Changes;
+import org.tidewater.ledger.partial.PartialPolicies;
 
 /**
  * A reallocation is an open instruction sent again with other accounts of its own. The party keeps
@@ -62,7 +63,8 @@ public record Reallocations(InstructionTable table, Changes changes, PartialPoli
     } else if (row.isHeld() && row.hold().cause() == Standing.Cause.REJECTED) {
       return Refusal.NOT_APPROVED;
     } else if (row.isInParts()
-        || (row.division().own() != null && !(maySplit(next.securities()) && maySplit(next.cash())))) {
+        || (row.division().own() != null
+            && !(maySplit(next.securities()) && maySplit(next.cash())))) {
       return Refusal.GOES_IN_PARTS;
     }
     // The row takes new decimals only once it has no EXPECT out.

@@ -1,19 +1,19 @@
 package org.tidewater.ledger.lifecycle;
 
-import org.tidewater.ledger.command.Order;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.instruction.Dues;
-import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.attempt.AttemptRow.Getting;
+import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.funding.Readiness;
 import org.tidewater.ledger.instruction.Driver;
+import org.tidewater.ledger.instruction.Dues;
 import org.tidewater.ledger.instruction.Footprint;
 import org.tidewater.ledger.instruction.HoldState;
 import org.tidewater.ledger.instruction.InstructionRow;

@@ -1,9 +1,9 @@
 package org.tidewater.ledger.liquidity;
 
-import org.tidewater.ledger.access.Desks;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import org.tidewater.ledger.access.Desks;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.ResolvedLeg;
@@ -262,7 +262,8 @@ public final class Allocator {
 
   /**
    * As {@link #leave}, before other accounts take over its stake. That funds it as a move would, so
-   * it owes its pause, unless no credit has come while it was short: there is then none to point to.
+   * it owes its pause, unless no credit has come while it was short: there is then none to point
+   * to.
    */
   public void leaveForOtherAccounts(Claimant one) {
     leave(one);

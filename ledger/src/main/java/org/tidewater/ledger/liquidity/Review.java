@@ -1,6 +1,5 @@
 package org.tidewater.ledger.liquidity;
 
-import org.tidewater.ledger.access.Desks;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.NavigableMap;
@@ -8,6 +7,7 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.access.Desks;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.context.Context;

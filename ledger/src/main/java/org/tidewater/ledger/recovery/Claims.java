@@ -1,6 +1,5 @@
 package org.tidewater.ledger.recovery;
 
-import org.tidewater.ledger.command.Reallocation;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Optional;
@@ -11,6 +10,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reallocation;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Status;
@@ -71,7 +71,9 @@ public record Claims(
               && !no.reason().putsOff()
               && no.reason() != Refusal.HALF_FOUND;
       return known != null && staysLost ? new Result.Accepted(known, false) : result;
-    } else if (known != null && hasItsTerms && order.reallocation() != known.order().reallocation()) {
+    } else if (known != null
+        && hasItsTerms
+        && order.reallocation() != known.order().reallocation()) {
       return isLater && known.status() == Status.SETTLED
           ? refuse(Refusal.REALLOCATION_LOST)
           : new Result.Accepted(known, false);

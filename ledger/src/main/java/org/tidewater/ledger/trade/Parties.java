@@ -1,6 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.intake.Reallocations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -45,6 +44,7 @@ import org.tidewater.ledger.intake.Controls;
 import org.tidewater.ledger.intake.Dispatch;
 import org.tidewater.ledger.intake.Intake;
 import org.tidewater.ledger.intake.PastRefusals;
+import org.tidewater.ledger.intake.Reallocations;
 import org.tidewater.ledger.intake.Reception;
 import org.tidewater.ledger.intake.References;
 import org.tidewater.ledger.intake.Vetting;
@@ -264,14 +264,25 @@ public final class Parties {
             departures);
     advance = driver::advance;
     Changes changes =
-        new Changes(context, book, timers, footprint, dues, allocator, readiness, naming, revocations, driver);
+        new Changes(
+            context,
+            book,
+            timers,
+            footprint,
+            dues,
+            allocator,
+            readiness,
+            naming,
+            revocations,
+            driver);
 
     // Requests.
     PastRefusals refusals = new PastRefusals(archive);
     Amendments amendments =
         new Amendments(table, days, naming, revocations, arrivals, departures, driver, refusals);
     Reallocations reallocations = new Reallocations(table, changes, partials.policies());
-    References references = new References(context, archive, table, views, refusals, amendments, reallocations);
+    References references =
+        new References(context, archive, table, views, refusals, amendments, reallocations);
     Vetting vetting =
         new Vetting(
             context, book, archive, credentials, table, footprint, parents, pacer, days, naming);

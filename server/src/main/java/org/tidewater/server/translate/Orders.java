@@ -1,6 +1,5 @@
 package org.tidewater.server.translate;
 
-import org.tidewater.ledger.command.Reallocation;
 import static java.util.Objects.requireNonNull;
 
 import java.time.DateTimeException;
@@ -32,6 +31,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartList;
 import org.tidewater.ledger.command.PartRule;
 import org.tidewater.ledger.command.PartyNames;
+import org.tidewater.ledger.command.Reallocation;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Remarks;
 import org.tidewater.ledger.command.Side;
@@ -139,10 +139,14 @@ public final class Orders {
     Order.Settle numbered =
         Objects.requireNonNullElse(
             Fields.optional(
-                "reallocation", request.reallocation(), n -> Reallocation.of(order, n, securities, cash)),
+                "reallocation",
+                request.reallocation(),
+                n -> Reallocation.of(order, n, securities, cash)),
             order);
     return splitting(
-        request.accruedInterest() == null ? numbered : accruing(numbered, request.accruedInterest()),
+        request.accruedInterest() == null
+            ? numbered
+            : accruing(numbered, request.accruedInterest()),
         request);
   }
 

@@ -1,7 +1,5 @@
 package org.tidewater.simulator.client;
 
-import org.tidewater.ledger.command.Split;
-import org.tidewater.ledger.command.Reallocation;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -17,9 +15,11 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reallocation;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.ledger.view.OpenInstructions;
@@ -166,7 +166,8 @@ public final class SimulatedClients {
     follow(
         party,
         dueMillis -> {
-          Order.Settle next = Reallocation.of((Order.Settle) party.order(), number, securities, cash);
+          Order.Settle next =
+              Reallocation.of((Order.Settle) party.order(), number, securities, cash);
           party.reallocating(next);
           callFor(party, () -> next, PATIENCE_MILLIS).start(dueMillis);
         });

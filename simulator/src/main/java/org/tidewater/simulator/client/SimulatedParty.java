@@ -59,7 +59,9 @@ public final class SimulatedParty {
 
   /** As last amended or reallocated, as far as its client knows. */
   public Order order() {
-    return known != null && known.order().amendment() + known.order().reallocation() > 0 ? known.order() : order;
+    return known != null && known.order().amendment() + known.order().reallocation() > 0
+        ? known.order()
+        : order;
   }
 
   Order firstOrder() {

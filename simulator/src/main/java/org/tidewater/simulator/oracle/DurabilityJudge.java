@@ -1,6 +1,5 @@
 package org.tidewater.simulator.oracle;
 
-import org.tidewater.ledger.command.Reallocation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reallocation;
 import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.layout.Cluster;
@@ -66,8 +66,7 @@ final class DurabilityJudge implements ClientHistory.Listener {
 
   /** Answers cross, but no version that a client was shown is later than the one that ended. */
   private void checkAccounts(SimulatedParty party, Instruction now) {
-    Order shown =
-        latest.merge(party, now.order(), (old, next) -> isLater(next, old) ? next : old);
+    Order shown = latest.merge(party, now.order(), (old, next) -> isLater(next, old) ? next : old);
     Instruction outcome = party.known().filter(one -> one.status().isFinal()).orElse(now);
     if (outcome.status().isFinal() && isLater(shown, outcome.order())) {
       throw Promise.SAVED_ON_A_MAJORITY.broken(party + " had " + shown + ", and ended " + outcome);

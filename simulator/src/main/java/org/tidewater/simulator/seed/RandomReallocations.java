@@ -1,13 +1,13 @@
 package org.tidewater.simulator.seed;
 
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.simulator.Simulation;
-import org.tidewater.simulator.client.SimulatedParty;
-import org.tidewater.ledger.command.Order;
-import org.jspecify.annotations.Nullable;
-import org.tidewater.simulator.world.Draw;
-import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.client.Deal;
+import org.tidewater.simulator.client.SimulatedParty;
+import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Draw;
 
 /** Parties change their own accounts: before the other comes, as they lock, and while they wait. */
 record RandomReallocations(Simulation simulation, FundedAccounts holders, Dice dice) {

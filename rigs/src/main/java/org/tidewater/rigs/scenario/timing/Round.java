@@ -1,10 +1,5 @@
 package org.tidewater.rigs.scenario.timing;
 
-import org.tidewater.ledger.command.Rights;
-import org.tidewater.ledger.command.Reallocation;
-import org.tidewater.ledger.command.Grant;
-import org.tidewater.ledger.command.CredentialName;
-import org.tidewater.ledger.command.Access;
 import static java.util.Objects.requireNonNull;
 import static org.tidewater.rigs.scenario.timing.BareNetwork.FIRM;
 import static org.tidewater.rigs.scenario.timing.BareNetwork.MARKET;
@@ -15,19 +10,24 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.CredentialName;
+import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.PausePolicy;
+import org.tidewater.ledger.command.Reallocation;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Subtree;
@@ -217,7 +217,8 @@ final class Round {
     HashLock credit = credit(isCentral ? MAIN : desk, units);
     linkObserver.suspect(credit);
     linkObserver.follow(deal.hash(), credit);
-    linkObserver.whenCredited(credit, () -> network.at(nowMillis(), () -> react(deal, desk, units)));
+    linkObserver.whenCredited(
+        credit, () -> network.at(nowMillis(), () -> react(deal, desk, units)));
   }
 
   private void react(Deal deal, AccountPath desk, long units) {
@@ -226,7 +227,9 @@ final class Round {
     } else if (attack == Attack.REALLOCATED) {
       Order.Settle old = deal.order();
       instruct(
-          FIRM, deal.firms(), Reallocation.of(old, 1, central(old.securities()), central(old.cash())));
+          FIRM,
+          deal.firms(),
+          Reallocation.of(old, 1, central(old.securities()), central(old.cash())));
     } else if (attack == Attack.CHATTY) {
       Split one = Split.of(asset, new Amount(1), desk);
       Order.Settle more =
@@ -301,7 +304,8 @@ final class Round {
     Order.Settle purchase = bought.withTicket(sale.ticket());
     Reference buyers = nextReference();
     network.at(buyerAtMillis, () -> instruct(sells ? MARKET : ledgerOf(account), buyers, purchase));
-    return new Deal(requireNonNull(sale.hash()), sells ? sale.reference() : buyers, sells ? sold : purchase);
+    return new Deal(
+        requireNonNull(sale.hash()), sells ? sale.reference() : buyers, sells ? sold : purchase);
   }
 
   /** Half have a common id. Credits stay by ticket, so that no other notes hide these. */

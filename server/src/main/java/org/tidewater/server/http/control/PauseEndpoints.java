@@ -1,9 +1,9 @@
 package org.tidewater.server.http.control;
 
-import org.tidewater.ledger.LedgerReader;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.PauseSettings;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
@@ -24,8 +24,7 @@ public final class PauseEndpoints {
 
   public static void show(Request request, Reply reply) {
     AccountPath account = request.parameter("account", AccountPath::new);
-    ReadEndpoints.fresh(
-        request.caller(), ledger -> view(ledger, account), reply, reply::ok);
+    ReadEndpoints.fresh(request.caller(), ledger -> view(ledger, account), reply, reply::ok);
   }
 
   public static void set(Request request, ByteBuf body, Reply reply) {
