@@ -31,6 +31,7 @@ import org.tidewater.ledger.corporate.ActionReader;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.liquidity.PausePolicies;
+import org.tidewater.ledger.liquidity.Pauses;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.oversight.Proposals;
 import org.tidewater.ledger.partial.PartialPolicies;
@@ -200,6 +201,8 @@ public interface LedgerReader {
   PausePolicies pausePolicies();
 
   ActionReader corporateActions();
+
+  Pauses.WhenAllShort pausesWhenAllShort(@Nullable AccountPath account);
 
   PartialPolicies partialPolicies();
 

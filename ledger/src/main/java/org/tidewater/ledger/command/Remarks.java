@@ -14,6 +14,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  * @param pool present while it is only a part of a block, or several parts
  * @param parts those that it was gathered from
  * @param partRule only its least part ever leaves the ledger, sealed, and only if it is to split
+ * @param reallocation which version of its accounts it has
  */
 public record Remarks(
     long accruedUnits,
@@ -21,9 +22,10 @@ public record Remarks(
     String description,
     @Nullable Pool pool,
     PartList parts,
-    PartRule partRule) {
+    PartRule partRule,
+    Reallocation reallocation) {
   public static final Remarks NONE =
-      new Remarks(0, Revision.ANY, "", null, PartList.NONE, PartRule.USUAL);
+      new Remarks(0, Revision.ANY, "", null, PartList.NONE, PartRule.USUAL, Reallocation.NONE);
   public static final int MAX_DESCRIPTION_LENGTH = 500;
 
   /** So many instructions under this id are one block, whose reference is the id. */
@@ -53,28 +55,37 @@ public record Remarks(
   }
 
   public Remarks withAccrued(long units) {
-    return new Remarks(units, priorityRevision, description, pool, parts, partRule);
+    return new Remarks(units, priorityRevision, description, pool, parts, partRule, reallocation);
   }
 
   public Remarks seeing(Revision priority) {
-    return new Remarks(accruedUnits, priority, description, pool, parts, partRule);
+    return new Remarks(accruedUnits, priority, description, pool, parts, partRule, reallocation);
   }
 
   public Remarks described(String text, PartList from) {
-    return new Remarks(accruedUnits, priorityRevision, text, pool, from, partRule);
+    return new Remarks(accruedUnits, priorityRevision, text, pool, from, partRule, reallocation);
   }
 
   public Remarks in(@Nullable Pool other) {
-    return new Remarks(accruedUnits, priorityRevision, description, other, parts, partRule);
+    return new Remarks(
+        accruedUnits, priorityRevision, description, other, parts, partRule, reallocation);
   }
 
   public Remarks splitting(PartRule rule) {
-    return new Remarks(accruedUnits, priorityRevision, description, pool, parts, rule);
+    return new Remarks(
+        accruedUnits, priorityRevision, description, pool, parts, rule, reallocation);
+  }
+
+  Remarks reallocated(Reallocation version) {
+    return new Remarks(accruedUnits, priorityRevision, description, pool, parts, partRule, version);
   }
 
   /** What a copy must repeat. Releases up to 0.5.0 kept nothing else of the same request. */
   Remarks terms() {
     Remarks terms = accruedUnits == 0 ? NONE : NONE.withAccrued(accruedUnits);
+    if (reallocation.number() != 0) {
+      terms = terms.reallocated(new Reallocation(reallocation.number(), 0));
+    }
     return partRule.least() == null
         ? terms
         : terms.splitting(new PartRule(partRule.least(), false));
@@ -84,11 +95,12 @@ public record Remarks(
     return priorityRevision.equals(Revision.ANY)
         && description.isEmpty()
         && pool == null
+        && reallocation.first() == 0
         && parts.equals(PartList.NONE)
         && !partRule.isWhole();
   }
 
-  /** All but its {@link #terms}. */
+  /** All but its accrued interest and its reallocation. */
   void writeRest(ByteWriter out) {
     Compact.writeText(description, out.writeVarint(priorityRevision.number() + 1));
     Compact.writeText(parts.lines(), out.writeNullable(pool, Pool::write));
@@ -101,6 +113,7 @@ public record Remarks(
         Compact.readText(in),
         in.readNullable(Pool::read),
         new PartList(Compact.readText(in)),
-        PartRule.USUAL);
+        PartRule.USUAL,
+        Reallocation.NONE);
   }
 }

@@ -18,7 +18,6 @@ import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Revision;
-import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.liquidity.Approach;
 import org.tidewater.ledger.liquidity.Claimant;
@@ -233,23 +232,25 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
         book.account(firstAccount(direction)), asset(direction), units(direction));
   }
 
-  /** Takes an order that differs only in its securities' decimals. */
-  public void rescale(Order.Settle order, Book book) {
-    boolean delivers = order.side() == Side.DELIVER;
-    ResolvedLeg block = fill(delivers ? OUT : IN, order.securities(), book);
+  /** Takes an order that differs only in its accounts, or in its securities' decimals. */
+  public void restate(Order.Settle order, Book book) {
+    Division.Progress progress = division().progress();
+    long agreedUnits = progress == null ? cashUnits() : progress.cashUnits();
     Details old = details();
+    set(WEIGHT, order.weight());
     replace(
         Details.of(
-                origin(),
+                Cause.Origin.of(client(), reference(), order),
                 StoredOrder.encode(reference(), order, new ByteWriter()),
-                delivers ? block : old.gives(),
-                delivers ? old.gets() : block)
+                fill(OUT, order.gives(), book),
+                fill(IN, order.gets(), book))
             .with(old.extras()));
-    Division.Progress progress = division().progress();
     if (progress != null) {
       // An ISIN that is in issue keeps its decimals, so no part has settled. It begins again.
-      setUnits(delivers ? IN : OUT, progress.cashUnits());
       divide(division().at(null));
+    }
+    if (paysOtherThan(agreedUnits)) {
+      pay(agreedUnits, book);
     }
   }
 

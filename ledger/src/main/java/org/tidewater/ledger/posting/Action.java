@@ -51,6 +51,7 @@ public record Action(
     PAY_ACTION,
     CORRECT_POSITION,
     CONFIRM_POSITIONS,
-    SET_PARTIALS
+    SET_PARTIALS,
+    REALLOCATE
   }
 }

@@ -10,6 +10,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reallocation;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Status;
@@ -51,7 +52,12 @@ public record Claims(
     if (isSame && open != null && open.predatesLoss() && !open.hasRecord()) {
       return claimOpen(open, request);
     }
-    boolean isLater = known != null && order.amendment() > known.order().amendment();
+    boolean hasItsTerms = known != null && Reallocation.sharesTerms(known.order(), order);
+    boolean isLater =
+        known != null
+            && (hasItsTerms
+                ? order.reallocation() > known.order().reallocation()
+                : order.amendment() > known.order().amendment());
     boolean mayHaveSettled =
         known == null
             || (open == null
@@ -65,6 +71,12 @@ public record Claims(
               && !no.reason().putsOff()
               && no.reason() != Refusal.HALF_FOUND;
       return known != null && staysLost ? new Result.Accepted(known, false) : result;
+    } else if (known != null
+        && hasItsTerms
+        && order.reallocation() != known.order().reallocation()) {
+      return isLater && known.status() == Status.SETTLED
+          ? refuse(Refusal.REALLOCATION_LOST)
+          : new Result.Accepted(known, false);
     } else if (known == null || isLater) {
       return refuse(Refusal.NOTHING_TO_CLAIM);
     }
