@@ -261,7 +261,9 @@ public final class Seals {
   public OptionalInt open(Seal seal, ByteWriter subject, Hasher hasher) {
     Secret mac = derive(subject, hasher);
     long code = (seal.bits() - mac.word0()) * Macs.inverse(mac.word1() | 1);
-    return hasKey() && code >>> Integer.SIZE == 0 ? OptionalInt.of((int) code) : OptionalInt.empty();
+    return hasKey() && code >>> Integer.SIZE == 0
+        ? OptionalInt.of((int) code)
+        : OptionalInt.empty();
   }
 
   private Macs mac(Subject subject) {
