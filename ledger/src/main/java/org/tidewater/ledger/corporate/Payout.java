@@ -234,7 +234,7 @@ final class Payout {
     till.takeOut(one, asset, sum);
     if (sum > 0) {
       // So that a trade which this funds takes its pause, and does not time the pass.
-      context.recentCredits().returned(asset);
+      context.recentCredits().returned(asset, context.nowMillis());
     }
     for (int place = 0; place < shares.length; place++) {
       if (shares[place] > 0) {
