@@ -27,11 +27,14 @@ import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.context.Closures;
 import org.tidewater.ledger.context.Levels;
 import org.tidewater.ledger.context.TotalsRule;
+import org.tidewater.ledger.corporate.ActionReader;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.liquidity.PausePolicies;
+import org.tidewater.ledger.liquidity.Pauses;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.oversight.Proposals;
+import org.tidewater.ledger.partial.PartialPolicies;
 import org.tidewater.ledger.posting.AccountHistory;
 import org.tidewater.ledger.posting.LostSpans;
 import org.tidewater.ledger.posting.Postings;
@@ -196,6 +199,12 @@ public interface LedgerReader {
   Supplier<Map<ClientId, List<Instruction>>> waitingParts();
 
   PausePolicies pausePolicies();
+
+  ActionReader corporateActions();
+
+  Pauses.WhenAllShort pausesWhenAllShort(@Nullable AccountPath account);
+
+  PartialPolicies partialPolicies();
 
   /** Any thread may ask. */
   Rulebook rulebook();

@@ -40,7 +40,10 @@ public record InstructionRequest(
     @Nullable String tradeDate,
     @Nullable String allegement,
     @Nullable Integer amendment,
-    @Nullable String accruedInterest) {
+    @Nullable Integer reallocation,
+    @Nullable String accruedInterest,
+    @Nullable String leastPart,
+    @Nullable Boolean whole) {
 
   /** Which way the securities go, or a cash payment's cash. */
   public enum Side {
@@ -78,7 +81,10 @@ public record InstructionRequest(
         (String) values.apply(InstructionField.TRADE_DATE),
         (String) values.apply(InstructionField.ALLEGEMENT),
         (Integer) values.apply(InstructionField.AMENDMENT),
-        (String) values.apply(InstructionField.ACCRUED_INTEREST));
+        (Integer) values.apply(InstructionField.REALLOCATION),
+        (String) values.apply(InstructionField.ACCRUED_INTEREST),
+        (String) values.apply(InstructionField.LEAST_PART),
+        (Boolean) values.apply(InstructionField.WHOLE));
   }
 
   public InstructionRequest with(InstructionField changed, @Nullable Object value) {
@@ -103,7 +109,13 @@ public record InstructionRequest(
   /** The same terms as their next amendment. Change them with {@link #with}, and instruct it. */
   public InstructionRequest amended() {
     return with(InstructionField.AMENDMENT, amendment == null ? 1 : amendment + 1)
-        .with(InstructionField.ALLEGEMENT, null);
+        .with(InstructionField.ALLEGEMENT, null)
+        .with(InstructionField.REALLOCATION, null);
+  }
+
+  /** The same terms as their next reallocation. Change the accounts, and instruct it. */
+  public InstructionRequest reallocated() {
+    return with(InstructionField.REALLOCATION, reallocation == null ? 1 : reallocation + 1);
   }
 
   public static Builder deliver(String reference, Instant deadline) {
@@ -141,7 +153,10 @@ public record InstructionRequest(
     private @Nullable String tradeDate;
     private @Nullable String allegement;
     private int amendment;
+    private int reallocation;
     private @Nullable String accruedInterest;
+    private @Nullable String leastPart;
+    private boolean whole;
 
     private Builder(String reference, Side side, Instant deadline) {
       this.reference = reference;
@@ -230,9 +245,26 @@ public record InstructionRequest(
       return this;
     }
 
+    public Builder reallocation(int number) {
+      this.reallocation = number;
+      return this;
+    }
+
     /** The part of the cash leg that is accrued interest. */
     public Builder accruedInterest(Asset currency, long units) {
       this.accruedInterest = units == 0 ? null : Decimals.format(currency, units);
+      return this;
+    }
+
+    /** The smallest quantity that may settle as a part. */
+    public Builder leastPart(Asset security, long units) {
+      this.leastPart = Decimals.format(security, units);
+      return this;
+    }
+
+    /** Whether it refuses to settle in parts. */
+    public Builder whole(boolean whole) {
+      this.whole = whole;
       return this;
     }
 
@@ -261,7 +293,10 @@ public record InstructionRequest(
           tradeDate,
           allegement,
           amendment == 0 ? null : amendment,
-          accruedInterest);
+          reallocation == 0 ? null : reallocation,
+          accruedInterest,
+          leastPart,
+          whole ? true : null);
     }
 
     private Builder set(Asset asset, Part part) {

@@ -29,7 +29,10 @@ enum Column {
   TRADE_DATE,
   ALLEGEMENT,
   AMENDMENT,
+  REALLOCATION,
   ACCRUED_INTEREST,
+  LEAST_PART,
+  WHOLE,
   BLOCK;
 
   private final String title = Json.name(this);

@@ -14,6 +14,7 @@ import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Side;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.Parts;
 import org.tidewater.api.text.SettlementDay;
 import org.tidewater.protocol.value.SettlementDate;
 
@@ -63,6 +64,11 @@ record Details(
   /** The same terms for a part of it. */
   Details of(InstructionRequest part) {
     return new Details(part, settlementDate, day, description, poolId, market);
+  }
+
+  /** The same terms, less what has settled in parts. */
+  Details remainderAfter(@Nullable Parts parts) {
+    return parts == null ? this : of(parts.remainderOf(instruction));
   }
 
   /** As a statement gives them. */

@@ -63,7 +63,14 @@ public enum Refusal {
   ALLEGEMENT_DIFFERS("this term does not match the allegement's"),
   NOTHING_TO_AMEND("no open instruction by name has this reference"),
   ALREADY_MATCHED(
-      "it is matched, or waits only for the other ledger to confirm that, and cannot be amended; both sides cancel it, and instruct again"),
+      "it is matched, or waits only for the other ledger to confirm that, and cannot be amended; a reallocation changes its accounts, and for other terms both sides cancel it and instruct again"),
+  NOTHING_TO_REALLOCATE("no open instruction has this reference; it may have settled or ended"),
+  ONLY_ACCOUNTS(
+      "a reallocation changes only accounts and their shares; repeat every other term as a look-up now shows it, the totals and the amendment's number too"),
+  GOES_IN_PARTS(
+      "it has begun to settle in parts, or has offered to and so needs one account a leg with parts turned on; move funds to its account instead"),
+  REALLOCATION_LOST(
+      "this has settled, and is booked to the accounts that it had before this reallocation; do not instruct it anew, but look it up and move what belongs elsewhere"),
   /** Worth retrying. */
   ATTEMPT_UNDER_WAY(
       "an attempt to match or settle it is under way, or its counterparty has not been heard since a rebuild; send it again shortly"),
@@ -190,7 +197,7 @@ public enum Refusal {
   HISTORY_FULL(
       "this ledger holds as many open and finished instructions as it may, until old ones pass their keeping time or an operator raises kept_instructions"),
   TOO_MANY_POLICIES(
-      "the ledger has reached its limit of 1,000 sub-trees with a pause of their own"),
+      "the ledger has reached its limit of 1,000 sub-trees with such a setting of their own"),
   /** Worth retrying. */
   MEMORY_FULL(
       "this ledger is at its memory limit, until open work ends or an operator raises memory_mib, or the heap of a process that is short"),
@@ -214,6 +221,20 @@ public enum Refusal {
       "this ISIN has no decimals until the depository lists it with some, and nothing is rounded"),
   CARDS_UNCONFIRMED(
       "the ledger may have lost the revocation of a card; check its cards, and confirm them as you resume it"),
+  UNKNOWN_ACTION("this ledger knows no corporate action with this id"),
+  ACTION_CONFLICT("a corporate action with other terms has this id, even if it was withdrawn"),
+  RECORD_TIME_TOO_NEAR(
+      "the record time has passed, or is so near that a later trade may have settled already"),
+  TOO_MANY_ACTIONS("the depository keeps at most 10,000 corporate actions"),
+  NOT_RECORDED("the depository has yet to record this action, so its total is not known"),
+  WRONG_TOTAL("nothing was paid: the proceeds come to another total"),
+  ACTION_PAID("the depository has begun to pay this action"),
+  ACTION_WITHDRAWN("this corporate action has been withdrawn"),
+  PAYOUT_NOT_HELD("nothing puts these positions in doubt, or they have been paid"),
+  INCOME_ACCOUNT("this account holds proceeds that are being paid out, and no client debits it"),
+  VOUCHER("only a corporate action issues vouchers, and only the income account sells them"),
+  PROCEEDS_TO_COME(
+      "this ledger was rebuilt, and has yet to book a corporate action's vouchers again"),
   AMOUNT_NOT_LOST("no settled trade with this hash lacks its amount here");
 
   private final String explanation;

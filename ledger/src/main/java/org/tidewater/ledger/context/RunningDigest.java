@@ -45,6 +45,11 @@ public final class RunningDigest {
     mix(amount);
   }
 
+  /** The seals, vias and memos of a command's messages. */
+  public void sealed(long sum) {
+    mix(sum);
+  }
+
   public void sent(int neighbourHash, long sumOfFields) {
     mix(neighbourHash + sumOfFields);
   }
@@ -106,6 +111,9 @@ public final class RunningDigest {
               case Message.Restated m ->
                   63 + of(m.attempt()) + m.leg().amount().units() + m.seal().bits();
               case Message.Resumed _ -> 62;
+              case Message.Notice m -> 41 + m.seal().bits();
+              case Message.Proceeds m -> 42 + m.action().high() + m.position().units() * ODD;
+              case Message.Present m -> 43 + m.hash().word0() + m.leg().amount().units();
               case Message.Hold m -> 60 + of(m.attempt());
               case Message.Release m -> 61 + of(m.attempt());
               case Message.Watermark m -> 15 + m.reached().epochMillis() * ODD;

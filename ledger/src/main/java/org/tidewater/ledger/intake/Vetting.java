@@ -47,6 +47,7 @@ import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Ticket;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Vouchers;
 
 /** Checks a new order in full before anything changes. Each check gives a refusal or nothing. */
 public final class Vetting {
@@ -107,6 +108,7 @@ public final class Vetting {
               .or(() -> checkFunds(move.from(), move.leg()));
       case Order.Issue issue ->
           checkRoot(issue.account(), issue.leg())
+              .or(() -> unless(!Vouchers.isOne(issue.leg().asset()), Refusal.VOUCHER, Field.ASSET))
               .or(() -> checkListed(issue.leg().asset(), Field.ASSET))
               .or(() ->
                   unless(
@@ -130,7 +132,8 @@ public final class Vetting {
     } else if (!context.config().permits(order.scope())) {
       return refuse(Refusal.NOT_INTERNAL, Field.INTERNAL);
     }
-    first = checkOtherSide(request, order, drawn);
+    first = checkProceeds(order);
+    first = first.isPresent() ? first : checkOtherSide(request, order, drawn);
     first = first.isPresent() ? first : checkRoutes(order);
     if (first.isPresent()) {
       return first;
@@ -144,6 +147,23 @@ public final class Vetting {
         : unless(!defersUntold(order, nowMillis), Refusal.DATE_UNTOLD, Field.SETTLEMENT_DATE);
   }
 
+  /** What a corporate action is paying out is no client's to spend. */
+  private Optional<Refused> checkProceeds(Order.Settle order) {
+    Split gives = order.gives();
+    for (int i = 0; gives != null && i < gives.allocations().size(); i++) {
+      if (context.recordDates().isIncome(gives.allocations().get(i).account())) {
+        Field field =
+            gives.asset().tree() == Tree.CASH ? Field.CASH_ACCOUNT : Field.SECURITIES_ACCOUNT;
+        return Optional.of(Refused.inSplit(Refusal.INCOME_ACCOUNT, field, gives, i));
+      }
+    }
+    Split securities = order.securities();
+    return unless(
+        securities == null || order.cash() == null || !Vouchers.isOne(securities.asset()),
+        Refusal.VOUCHER,
+        Field.ISIN);
+  }
+
   /** Whether the version that it amends, or the allegement that it accepts, has its day already. */
   private boolean inheritsItsDay(ClientId client, Reference reference, Order.Settle order) {
     InstructionRow amended = order.amendment() == 0 ? null : table.find(client, reference);
@@ -155,8 +175,7 @@ public final class Vetting {
   /** Only what it takes to find an old request's legs and book them. No rule is applied again. */
   public Optional<Refused> checkClaim(Command.Instruct request, Order.Settle order) {
     boolean isByName = order.byName() != null;
-    return checkAccounts(order.securities(), Field.ISIN, Field.SECURITIES_ACCOUNT)
-        .or(() -> checkAccounts(order.cash(), Field.CURRENCY, Field.CASH_ACCOUNT))
+    return checkAccounts(order)
         .or(() ->
             unless(
                 context.config().permits(order.scope())
@@ -170,6 +189,11 @@ public final class Vetting {
                 !isByName || naming.counterpartyOf(order) != null,
                 Refusal.NO_CARD,
                 Field.COUNTERPARTY));
+  }
+
+  Optional<Refused> checkAccounts(Order.Settle order) {
+    return checkAccounts(order.securities(), Field.ISIN, Field.SECURITIES_ACCOUNT)
+        .or(() -> checkAccounts(order.cash(), Field.CURRENCY, Field.CASH_ACCOUNT));
   }
 
   /** Whether a taker would make its ticket's issuer wait for another day, and not know which. */
@@ -212,6 +236,8 @@ public final class Vetting {
   private Optional<Refused> checkFunds(AccountPath account, Leg leg) {
     return checkListed(leg.asset(), Field.ASSET)
         .or(() ->
+            unless(!context.recordDates().isIncome(account), Refusal.INCOME_ACCOUNT, Field.FROM))
+        .or(() ->
             unless(
                 ResolvedLeg.of(book.get(account), leg).isFunded(),
                 Refusal.INSUFFICIENT_BALANCE,
@@ -250,7 +276,7 @@ public final class Vetting {
     if (!list.isWhole() && asset.decimals() > 0 && list.find(asset) == null) {
       return refuse(Refusal.UNLISTED_FRACTION, field);
     }
-    if (!list.isWhole() || asset.tree() == Tree.CASH) {
+    if (!list.isWhole() || asset.tree() == Tree.CASH || Vouchers.isOne(asset)) {
       return PASSED;
     }
     Instrument listed = list.find(asset);

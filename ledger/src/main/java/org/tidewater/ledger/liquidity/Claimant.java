@@ -108,7 +108,7 @@ public abstract class Claimant extends Row {
   }
 
   /** While it waits. */
-  final long joinedMillis() {
+  public final long joinedMillis() {
     return get(CLAIM_MILLIS);
   }
 
@@ -152,6 +152,16 @@ public abstract class Claimant extends Row {
   final void owePause() {
     setPauseEnd(claim() == Claim.PAUSED ? pauseEndMillis() : 0);
     set(OWES_PAUSE, true);
+  }
+
+  /** For one with no claim, whose stake is to have other shares. */
+  final void forgetPlace(boolean owesPause) {
+    set(SHARE, 0);
+    set(OWES_PAUSE, owesPause);
+  }
+
+  final void forgivePause() {
+    set(OWES_PAUSE, false);
   }
 
   /** How often it has put its next attempt off for a moment. */

@@ -14,6 +14,7 @@ import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
@@ -297,7 +298,7 @@ public final class Oversight {
     }
     return rule.on()
         && switch (request) {
-          case Access.Issue _, Carding.Add _ -> !isSoAlready.test(request);
+          case Access.Issue _, Carding.Add _, CorporateAction _ -> !isSoAlready.test(request);
           case Approving.SetRule change ->
               !change.rule().equals(rule)
                   && (change.revision().equals(proposals.revision())

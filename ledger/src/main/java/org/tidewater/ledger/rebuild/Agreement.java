@@ -19,6 +19,7 @@ import org.tidewater.ledger.suspense.Suspense;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Vouchers;
 
 /**
  * Compares both ends of each link after a rebuild, so that a fault in the evidence cannot serve.
@@ -117,8 +118,14 @@ final class Agreement {
     return disputed.keySet().stream().filter(this::isDisputed).count();
   }
 
-  /** Each weight is odd, so a difference in one asset always shows. The sum may wrap. */
+  /**
+   * Each weight is odd, so a difference in one asset always shows. The sum may wrap. Vouchers are
+   * left out, since rebuilt books get theirs again only once they serve.
+   */
   private static void add(Map<Tree, Long> sums, Asset asset, long units) {
+    if (Vouchers.isOne(asset)) {
+      return;
+    }
     long spread = asset.packed() * GOLDEN_RATIO;
     sums.computeIfPresent(
         asset.tree(), (_, sum) -> sum + ((spread ^ (spread >>> Integer.SIZE)) | 1) * units);

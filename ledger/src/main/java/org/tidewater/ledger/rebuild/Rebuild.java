@@ -157,6 +157,7 @@ public final class Rebuild {
     }
     lostFromMillis = lastHeard.wentBackToMillis(recovery);
     recovery.beginRebuild(begin.forgotten());
+    recollection().noteForgotten(lastLostCutoffMillis());
     lostUntilMillis = Math.max(begin.timeMillis(), context.nowMillis());
     waitsForChildren = true;
     witnesses.askAll(lostUntilMillis, context.nowMillis());
@@ -204,6 +205,8 @@ public final class Rebuild {
     for (Testimony.Item item : heard.page().items()) {
       if (item instanceof Testimony.Total total) {
         agreement.hear(heard.from(), total);
+      } else if (item instanceof Testimony.Noticed(var notice)) {
+        workings.hear(heard.from(), notice);
       } else {
         evidence.take(witness, item);
       }
@@ -311,10 +314,12 @@ public final class Rebuild {
   }
 
   private void spendCutoffs() {
-    context
-        .aftermath()
-        .spendCutoffsUpTo(
-            lostUntilMillis == 0 ? 0 : lostUntilMillis + context.ladder().furthestCutoffMillis());
+    context.aftermath().spendCutoffsUpTo(lastLostCutoffMillis());
+  }
+
+  /** No attempt that the last rebuild's lost books saw has a later one. */
+  private long lastLostCutoffMillis() {
+    return lostUntilMillis == 0 ? 0 : lostUntilMillis + context.ladder().furthestCutoffMillis();
   }
 
   /** Whether this request is new, and is to be logged. */
@@ -330,8 +335,15 @@ public final class Rebuild {
       return false;
     }
     if (context.config().trusts(asker)) {
+      // A lost parent proves nothing. Books that wait for it keep silent until their operator
+      // vouches for them or rebuilds them, unless the request itself shows that they are old.
+      // Books whose link is not open date from this very rebuild, and have nothing to prove to it.
       boolean mayYetBeProved =
-          recovery.protection().isReloaded() && !asker.equals(recovery.protection().referee());
+          recovery.protection().isReloaded()
+              ? !asker.equals(recovery.protection().referee())
+              : recovery.isUnheard(asker)
+                  && link.state() == Link.State.OPEN
+                  && !showsOldBooks(request, link);
       return (recovery.isServing() && !mayYetBeProved)
           || isRebuilding()
           || recovery.stage() == Recovery.Stage.CONFIRMING;
@@ -340,6 +352,10 @@ public final class Rebuild {
         && !isAbsent(asker)
         && !recovery.protection().isReloaded()
         && !isAhead(request, link);
+  }
+
+  private boolean showsOldBooks(Testimony.Request request, Link link) {
+    return isAhead(request, link) || wasMendedByTheseBooks(request, link);
   }
 
   private static boolean isAhead(Testimony.Request request, Link link) {
@@ -381,9 +397,7 @@ public final class Rebuild {
         witness.request = witness.request.again(link.sent());
       }
     } else if (!recovery.isServing()
-        || isAhead(request, link)
-        || wasMendedByTheseBooks(request, link)
-        || workings.relays().stream().anyMatch(relay -> relay.doubtsALockFor(link.neighbour()))
+        || showsOldBooks(request, link)
         || recovery.protection().isReloaded()) {
       recovery.fallBehind();
     } else {
@@ -413,6 +427,7 @@ public final class Rebuild {
       return null;
     }
     Deposer deposer = new Deposer(context, link, request, suspense, renumbering);
+    deposer.beginWith(workings.noticesFor(link, request.rootIsLost()));
     Role role = context.config().role();
     if (isRebuilding()) {
       // An institution has lost what its own clients were told.
@@ -541,6 +556,27 @@ public final class Rebuild {
         || (asker != null && doubts.concern(asker, asset -> asset.tree() == tree));
   }
 
+  /**
+   * Whether a child's omnibus, or with null an own account, may lack a settlement of this asset.
+   */
+  public boolean mayLackLegOf(@Nullable LedgerName child, Asset asset) {
+    AccountPath account = child == null ? null : AccountPath.omnibusOf(child);
+    return whyUnreadable(account, asset::equals) != null
+        || workings.holdsMatchOf(child)
+        || (context.aftermath().unbooked(asset) != 0
+            && suspense
+                .unposted()
+                .anyMatch(leg -> leg.account().equals(account) && leg.asset().equals(asset)));
+  }
+
+  /** The same for a settlement that was decided here, and that only an absent ledger may know. */
+  public boolean mayLackLegWithAnAbsentChild(@Nullable LedgerName child) {
+    Witness witness = witnesses.find(child);
+    return !context.config().role().isHub()
+        && witnesses.lacksSomeBelow()
+        && (child == null || (witness != null && witness.mayHaveForgotten()));
+  }
+
   /** The parent in this tree, if it may have a leg whose owner here or below has forgotten it. */
   public @Nullable LedgerName doubtedParent(Tree tree, @Nullable LedgerName asker) {
     Witness child = witnesses.find(asker);
@@ -564,6 +600,7 @@ public final class Rebuild {
     return List.of(
         Section.flat("rebuild", this::write, this::restore),
         recollection().section(),
+        recollection().forgottenSection(),
         looseEnds.booking.section(),
         lastHeard.section(),
         proofs.section(),

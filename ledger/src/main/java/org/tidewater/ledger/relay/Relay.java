@@ -2,6 +2,7 @@ package org.tidewater.ledger.relay;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
@@ -204,6 +205,11 @@ public final class Relay {
     return records;
   }
 
+  /** In the order of their joining. */
+  public List<Link> childLinks() {
+    return children.all().stream().map(child -> child.link).toList();
+  }
+
   public @Nullable Link parent() {
     return parent;
   }
@@ -271,11 +277,6 @@ public final class Relay {
   /** It is restored after the relay itself. */
   public Section marks(String tag) {
     return new Section(tag, records::storedMarks, records::restoreMarks);
-  }
-
-  /** Whether a child's lock, which lost books may have passed on, waits for that ledger's word. */
-  public boolean doubtsALockFor(LedgerName above) {
-    return owed.holdsRefundFor(above);
   }
 
   public Section owedRefusals(String tag) {

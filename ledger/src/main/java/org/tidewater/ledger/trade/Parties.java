@@ -27,6 +27,8 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
 import org.tidewater.ledger.context.Sweeps;
+import org.tidewater.ledger.corporate.CorporateActions;
+import org.tidewater.ledger.corporate.OwnInstructions;
 import org.tidewater.ledger.feed.Feeds;
 import org.tidewater.ledger.funding.InstructionClaimants;
 import org.tidewater.ledger.funding.Readiness;
@@ -43,7 +45,9 @@ import org.tidewater.ledger.intake.Amendments;
 import org.tidewater.ledger.intake.Controls;
 import org.tidewater.ledger.intake.Dispatch;
 import org.tidewater.ledger.intake.Intake;
+import org.tidewater.ledger.intake.OwnDesk;
 import org.tidewater.ledger.intake.PastRefusals;
+import org.tidewater.ledger.intake.Reallocations;
 import org.tidewater.ledger.intake.Reception;
 import org.tidewater.ledger.intake.References;
 import org.tidewater.ledger.intake.Vetting;
@@ -66,6 +70,8 @@ import org.tidewater.ledger.operate.Restrictions;
 import org.tidewater.ledger.operate.Roster;
 import org.tidewater.ledger.oversight.Oversight;
 import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.partial.PartialPolicies;
+import org.tidewater.ledger.partial.Partials;
 import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.recovery.Claims;
@@ -105,6 +111,7 @@ public final class Parties {
   private final Guesses guesses;
   private final Revocations revocations;
   private final Naming naming;
+  private final Partials partials;
   private final OpenWorkLister openWork;
   private final Sponsorship sponsorship;
   private final Arrivals arrivals;
@@ -115,6 +122,7 @@ public final class Parties {
   private final LostWork lostWork;
   private final Precautions precautions;
   private final Feeds feeds;
+  private final CorporateActions actions;
 
   public Parties(
       Context context,
@@ -127,7 +135,8 @@ public final class Parties {
       Restrictions restrictions,
       Roster roster,
       Publisher publisher,
-      Rebuild rebuild) {
+      Rebuild rebuild,
+      Function<OwnInstructions, CorporateActions> newActions) {
     this.context = context;
     this.book = book;
     this.archive = archive;
@@ -150,7 +159,7 @@ public final class Parties {
     // What an instruction may wait for. The order of the sweeps is part of a snapshot.
     allocator =
         new Allocator(
-            context, book, new InstructionClaimants(context, table, driver), credentials::hasDesks);
+            context, book, new InstructionClaimants(context, table, driver), credentials.desks());
     readiness = new Readiness(context, lag, allocator);
     Pacer pacer =
         new Pacer(
@@ -202,13 +211,26 @@ public final class Parties {
             parents,
             new Proofs(counterparties, context.levels()));
     Attempts<InstructionRow> attempts = sponsorship.attempts();
+    partials =
+        new Partials(
+            context,
+            book,
+            table,
+            timers,
+            dues,
+            attempts,
+            allocator,
+            readiness,
+            gate,
+            naming,
+            sweeps.newSweep());
     Traces traces =
         new Traces(context, archive, table, naming, rebuild.suspense(), rebuild.searches());
     lostWork =
         new LostWork(
-            context, book, archive, rebuild, table, timers, attempts, days, naming, oversight,
-            traces, driver);
-    precautions = new Precautions(context, archive, credentials, allocator, lostWork);
+            context, book, archive, rebuild, table, timers, attempts, days, naming, partials,
+            oversight, traces, driver);
+    precautions = new Precautions(context, archive, credentials, allocator, partials, lostWork);
     arrivals =
         new Arrivals(
             context, book, archive, table, timers, sweeps, footprint, dues, allocator, days,
@@ -243,16 +265,29 @@ public final class Parties {
             rescaling,
             naming,
             revocations,
+            partials,
             departures);
     advance = driver::advance;
     Changes changes =
-        new Changes(context, timers, footprint, allocator, readiness, naming, revocations, driver);
+        new Changes(
+            context,
+            book,
+            timers,
+            footprint,
+            dues,
+            allocator,
+            readiness,
+            naming,
+            revocations,
+            driver);
 
     // Requests.
     PastRefusals refusals = new PastRefusals(archive);
     Amendments amendments =
         new Amendments(table, days, naming, revocations, arrivals, departures, driver, refusals);
-    References references = new References(context, archive, table, views, refusals, amendments);
+    Reallocations reallocations = new Reallocations(table, changes, partials.policies());
+    References references =
+        new References(context, archive, table, views, refusals, amendments, reallocations);
     Vetting vetting =
         new Vetting(
             context, book, archive, credentials, table, footprint, parents, pacer, days, naming);
@@ -283,19 +318,23 @@ public final class Parties {
             claims,
             refusals,
             amendments,
+            reallocations,
             credentials,
             oversight);
     Controls controls =
         new Controls(context, table, changes, references, refusals, oversight.proposals());
+    actions = newActions.apply(new OwnDesk(context, archive, table, footprint, arrivals, intake));
     dispatch =
         new Dispatch(
             context,
             book,
             allocator,
+            partials,
             journal,
             restrictions,
             roster,
             publisher,
+            actions,
             rebuild,
             claims,
             counterparties,
@@ -391,6 +430,10 @@ public final class Parties {
     return reception;
   }
 
+  public CorporateActions actions() {
+    return actions;
+  }
+
   public LostWork lostWork() {
     return lostWork;
   }
@@ -405,6 +448,10 @@ public final class Parties {
 
   public Allocator allocator() {
     return allocator;
+  }
+
+  public PartialPolicies partialPolicies() {
+    return partials.policies();
   }
 
   public OpenWorkLister openWork() {
@@ -474,6 +521,7 @@ public final class Parties {
     if (sweeps.isAnyUnderWay()) {
       wakeups.runTimers();
       rescaling.runTimers();
+      partials.runTimers();
     }
     revocations.runTimers();
     gate.runCrowds();
@@ -511,6 +559,7 @@ public final class Parties {
     sections.addAll(naming.sections());
     sections.add(guesses.section());
     sections.add(heardDates.section());
+    sections.addAll(partials.sections());
     return sections;
   }
 
