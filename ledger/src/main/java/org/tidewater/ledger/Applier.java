@@ -79,6 +79,7 @@ final class Applier {
     switch (command) {
       case Command.Request request -> {
         inputs.reach(first);
+        Preparation.announce(request, parts);
         result = parts.reception.serve(request);
       }
       case Command.Deliver delivery -> deliver(delivery, inputs, first);

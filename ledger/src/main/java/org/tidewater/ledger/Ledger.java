@@ -116,6 +116,11 @@ public final class Ledger implements StateMachine {
   }
 
   @Override
+  public Preparation preparation() {
+    return new Preparation(parts);
+  }
+
+  @Override
   public Result apply(long timeMillis, Command command) {
     return applyAll(timeMillis, List.of(command)).getFirst();
   }

@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.command.Foresight;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.HoldingLookahead;
@@ -112,12 +113,13 @@ final class Lookahead {
     if (parties == null || !(request.order() instanceof Order.Settle order)) {
       return;
     }
-    if (order.byName() != null) {
+    Foresight.Guess guess = Foresight.guessOf(request);
+    if (order.byName() != null && guess == null) {
       parties.instruction(request, order);
       return;
     }
     HashLock hash =
-        order.ticket() != null
+        guess != null ? guess.hash() : order.ticket() != null
             ? order.ticket().hash()
             : request.secret() != null
                 ? context

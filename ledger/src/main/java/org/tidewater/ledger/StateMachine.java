@@ -9,6 +9,9 @@ public interface StateMachine extends LedgerReader {
   /** How often this replica has looked at an account. */
   long work();
 
+  /** For entries that are yet to be applied here. Taking one changes no result. */
+  Preparation preparation();
+
   /** Runs the timers that are due, then the command. An exception means a broken invariant. */
   Result apply(long timeMillis, Command command);
 

@@ -1,5 +1,6 @@
 package org.tidewater.cli.layout;
 
+import org.tidewater.server.loop.SpareCores;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,7 +35,12 @@ public final class JvmOptions {
           "-Dio.netty.leakDetection.level=disabled");
 
   private static final String WARM_UP = "-D" + SelfWarming.PROPERTY + "=20";
+  private static final String SPARE_CORES = "-D" + SpareCores.PROPERTY + "=true";
   private static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
+
+  /** A third less compiling, for code that is about a tenth slower once it is warm. */
+  private static final List<String> SHORT_COMPILATIONS =
+      List.of("-XX:FreqInlineSize=120", "-XX:InlineSmallCode=1000");
 
   /** The share of a machine's memory that its nodes together may grow to. */
   private static final int MEMORY_PERCENT = 80;
@@ -47,6 +53,9 @@ public final class JvmOptions {
 
   /** With less of a machine than this, optimising would swamp it just as a burst began. */
   private static final double CORES_TO_BE_BUSY = 0.5;
+
+  /** One for its loop, and the rest for what that hands over, and for the collector. */
+  private static final double CORES_TO_SPARE_SOME = 2;
 
   /** From here so many trades wait on a process that it may hold memory before it needs it. */
   private static final double STEPS_TO_BE_A_HUB = 1_000;
@@ -168,9 +177,10 @@ public final class JvmOptions {
             "-XX:MaxGCPauseMillis=50",
             "-XX:GCTimeRatio=49",
             // A paced hub's methods get hot slowly, and it would compile for minutes into a burst.
-            "-XX:CompileThresholdScaling=0.2",
-            "-XX:FreqInlineSize=120",
-            "-XX:InlineSmallCode=1000");
+            "-XX:CompileThresholdScaling=0.2");
+    boolean hasSpareCores =
+        steps >= STEPS_TO_BE_A_HUB && machine.cores() * share(process) >= CORES_TO_SPARE_SOME;
+    options = join(options, hasSpareCores ? List.of(SPARE_CORES) : SHORT_COMPILATIONS);
     if (steps < STEPS_TO_BE_A_HUB) {
       // The heap starts small, grows early under load, and shrinks again when the load has gone.
       List<String> growing = join(options, List.of("-Xms32m", "-XX:G1PeriodicGCInterval=60000"));
@@ -217,6 +227,9 @@ public final class JvmOptions {
             // G1 would answer long pauses with gigabytes more heap. That cannot shorten them here,
             // and its first touch, within a pause, outlasts a follower's patience.
             "-XX:GCTimeRatio=1");
+    if (process.loops().stream().mapToInt(loop -> loop.ledgers().size()).sum() == 1) {
+      options = join(options, List.of(SPARE_CORES));
+    }
     return onHugePages(large ? join(options, List.of("-XX:+AlwaysPreTouch", WARM_UP)) : options);
   }
 

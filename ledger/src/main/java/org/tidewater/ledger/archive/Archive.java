@@ -1,5 +1,6 @@
 package org.tidewater.ledger.archive;
 
+import org.tidewater.ledger.command.Foresight;
 import static java.util.Objects.requireNonNullElse;
 import static org.tidewater.ledger.tape.Series.LASTING;
 import static org.tidewater.ledger.tape.Series.OUTCOMES;
@@ -188,6 +189,22 @@ public final class Archive {
     long sum = indexes.touchToFind(digests);
     digests.clear();
     return sum;
+  }
+
+  /** The same, for keys that its {@link Screens} lack. */
+  public long touchScreened(Digests digests) {
+    long sum = indexes.touchNewest(digests);
+    digests.clear();
+    return sum;
+  }
+
+  public Screens screens() {
+    return indexes.screens();
+  }
+
+  /** It is about to be asked after this instruction's reference and hash. */
+  public void expect(Foresight ahead) {
+    indexes.expect(ahead);
   }
 
   /** The same, for adding them. */

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.archive;
 
+import org.tidewater.ledger.command.Foresight;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import org.tidewater.ledger.config.Limits;
@@ -28,6 +30,7 @@ final class Indexes {
   private final Keys keys;
   private final Filters filters = new Filters(this::mostFilterBytes);
   private final List<PageIndex> all = new ArrayList<>();
+  private @Nullable Screens screens;
 
   Indexes(Context context, Shelf shelf, Keys keys) {
     this.context = context;
@@ -58,6 +61,38 @@ final class Indexes {
       }
     }
     return false;
+  }
+
+  Screens screens() {
+    if (screens == null || !isCurrent(screens)) {
+      screens = new Screens(keys.copy(), all.stream().map(PageIndex::screen).toList());
+    }
+    return screens;
+  }
+
+  private boolean isCurrent(Screens taken) {
+    for (int i = 0; i < all.size(); i++) {
+      if (!all.get(i).screen().equals(taken.each.get(i))) {
+        return false;
+      }
+    }
+    return taken.keys.secret() == keys.secret();
+  }
+
+  void expect(Foresight ahead) {
+    if (ahead.lackedBy() instanceof Screens taken && isCurrent(taken)) {
+      for (PageIndex index : all) {
+        index.noteScreened(ahead.referenceKey(), ahead.hashKey());
+      }
+    }
+  }
+
+  long touchNewest(Digests digests) {
+    long sum = 0;
+    for (PageIndex index : all) {
+      sum += index.touchToAdd(digests);
+    }
+    return sum;
   }
 
   long touchToFind(Digests digests) {

@@ -21,6 +21,13 @@ final class Keys {
     }
   }
 
+  /** For another thread. */
+  Keys copy() {
+    Keys copy = new Keys();
+    copy.salt = salt;
+    return copy;
+  }
+
   long secret() {
     return salt.secret();
   }

@@ -63,11 +63,17 @@ public final class Sweeps {
     }
   }
 
+  /** Only starts the load of a row's links. */
+  public long touch(int slot) {
+    return links[2 * slot];
+  }
+
   int oldest() {
     return oldest;
   }
 
-  int after(int slot) {
+  /** The next younger, or {@link Rows#NONE}. */
+  public int after(int slot) {
     return links[2 * slot + 1];
   }
 

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.index;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
@@ -33,13 +34,16 @@ public final class PageIndex {
   /** Each is of the level at its place. The last level's runs are never merged. */
   private final List<Merge> merges;
 
-  /** Of every level, newest first. */
-  private Run[] runs = {};
+  private Screen screen = Screen.EMPTY;
 
   private int keysSinceStep;
 
   /** No run holds it. A new instruction asks after each of its keys twice. */
   private long lastAbsent = NO_KEY;
+
+  // Nor these, as another thread has found.
+  private long screened = NO_KEY;
+  private long alsoScreened = NO_KEY;
 
   /** {@code secret} is the ledger's own, and never changes once there is a key. */
   public PageIndex(Series tape, Shelf shelf, int pageBytes, Filters filters, LongSupplier secret) {
@@ -79,17 +83,35 @@ public final class PageIndex {
   }
 
   private void listRuns() {
-    runs = levels.stream().flatMap(level -> level.runs().reversed().stream()).toArray(Run[]::new);
-    lastAbsent = NO_KEY;
+    Run[] runs =
+        levels.stream().flatMap(level -> level.runs().reversed().stream()).toArray(Run[]::new);
+    if (!Arrays.equals(runs, screen.runs)) {
+      screen = new Screen(runs);
+      lastAbsent = NO_KEY;
+      screened = NO_KEY;
+      alsoScreened = NO_KEY;
+    }
+  }
+
+  /** The same object for as long as its runs are the same. */
+  public Screen screen() {
+    return screen;
+  }
+
+  /** Its present screen lacks both. */
+  public void noteScreened(long digest, long other) {
+    screened = SortedKeys.keyOf(digest);
+    alsoScreened = SortedKeys.keyOf(other);
   }
 
   /** The first thing that {@code search} finds on a page that may hold this key. */
   public <T> @Nullable T find(long digest, LongFunction<@Nullable T> search) {
     long key = SortedKeys.keyOf(digest);
     T found = newest.find(key, search);
-    if (found != null || key == lastAbsent) {
+    if (found != null || key == screened || key == alsoScreened || key == lastAbsent) {
       return found;
     }
+    Run[] runs = screen.runs;
     long bits = RunPage.bitsOf(key);
     boolean absent = true;
     for (int run = 0; run < runs.length && found == null; run++) {
@@ -118,6 +140,7 @@ public final class PageIndex {
   /** The same, for finding them. */
   public long touchToFind(Digests digests) {
     long sum = touchToAdd(digests);
+    Run[] runs = screen.runs;
     for (int i = 0; i < digests.size() && runs.length > 0; i++) {
       long key = SortedKeys.keyOf(digests.get(i));
       long bits = RunPage.bitsOf(key);

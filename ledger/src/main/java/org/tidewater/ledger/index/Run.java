@@ -101,6 +101,26 @@ final class Run {
     return !layout.hasSecondBlocks() || passes(home, layout.secondBlockOf(others), others);
   }
 
+  /**
+   * Whether the part of its filter that is in memory rules the key out. Any thread may ask, and may
+   * see that part half made or half dropped. A block's own checksum then fails, or the key's place
+   * is outside it, and the answer is false.
+   */
+  boolean surelyLacks(long key, long bits) {
+    int home = SortedKeys.home(key, homes);
+    int block = layout.blockOf(bits);
+    long[][] seen = slabs;
+    long[] slab = home / HOMES_A_SLAB < seen.length ? seen[home / HOMES_A_SLAB] : null;
+    int from = placeOf(home, block);
+    if (slab == null || from + RunPage.BLOCK_WORDS > slab.length) {
+      return false;
+    }
+    // A copy, so that the words which are tested are the ones that were checked.
+    long[] words = Arrays.copyOfRange(slab, from, from + RunPage.BLOCK_WORDS);
+    return RunPage.isSound(words, 0, level.stamp(first + home) + block)
+        && !RunPage.mayHold(words, 0, bits);
+  }
+
   private boolean passes(int home, int block, long bits) {
     long stamp = level.stamp(first + home) + block;
     if (home >= cachedHomes || block * RunPage.BLOCK_WORDS >= cachedWords) {

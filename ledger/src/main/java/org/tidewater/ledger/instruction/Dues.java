@@ -1,5 +1,7 @@
 package org.tidewater.ledger.instruction;
 
+import org.tidewater.ledger.table.Rows;
+import org.tidewater.ledger.context.Sweeps;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
@@ -15,28 +17,33 @@ import org.tidewater.protocol.value.Direction;
  * reads, or when too many wait to be, and usually never. No result depends on which have been.
  */
 public final class Dues {
-  /** A read counts all of these first, in about 10 ms at the worst. */
-  static final int MOST_UNCOUNTED = 8_192;
+  /** A read counts all of these first, in about 40 ms at the worst. It is a second of the largest institution's spike. */
+  static final int MOST_UNCOUNTED = 32_768;
 
   private final InstructionTable table;
   private final Book book;
   private final Footprint footprint;
+
+  private final Sweeps ages;
 
   /** By slot. */
   private final BitSet uncounted = new BitSet();
 
   private int uncountedCount;
 
-  /** Goes round the slots, so that instructions which stay open make way for new ones. */
-  private int hand;
+  /** The first to be counted, since the oldest is the least likely to end soon. */
+  private int oldest = Rows.NONE;
 
-  public Dues(InstructionTable table, Book book, Footprint footprint) {
+  public Dues(InstructionTable table, Book book, Footprint footprint, Sweeps ages) {
+    this.ages = ages;
     this.table = table;
     this.book = book;
     this.footprint = footprint;
   }
 
+  /** It is the youngest. */
   public void opened(InstructionRow row) {
+    oldest = oldest == Rows.NONE ? row.slot() : oldest;
     uncounted.set(row.slot());
     uncountedCount++;
     if (row.weight() > 1) {
@@ -90,9 +97,7 @@ public final class Dues {
   }
 
   private void countNext() {
-    int slot = uncounted.nextSetBit(hand + 1);
-    hand = slot >= 0 ? slot : uncounted.nextSetBit(0);
-    count(table.at(hand));
+    count(table.at(oldest));
   }
 
   private void count(InstructionRow row) {
@@ -105,6 +110,9 @@ public final class Dues {
   private void strikeOff(InstructionRow row) {
     uncounted.clear(row.slot());
     uncountedCount--;
+    while (oldest != Rows.NONE && !uncounted.get(oldest)) {
+      oldest = ages.after(oldest);
+    }
   }
 
   /** The parts that follow its live one are due too. */

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.instruction;
 
+import org.tidewater.ledger.command.Foresight;
 import static java.util.Objects.requireNonNull;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
@@ -109,7 +110,8 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
       long number, ClientId client, Command.Instruct request, Book book, ByteWriter scratch) {
     Order.Settle order = (Order.Settle) request.order();
     set(NUMBER, number);
-    set(CODE, HolderCode.of(client, request.reference()));
+    Foresight ahead = request.logged().foresight();
+    set(CODE, ahead != null ? ahead.code() : HolderCode.of(client, request.reference()));
 
     set(STEPS_UP, order.scope().stepsUp() + 1);
 
@@ -127,7 +129,9 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
         slot(),
         Details.of(
             Cause.Origin.of(client, request.reference(), order),
-            StoredOrder.encode(request.reference(), order, request.logged(), scratch),
+            ahead != null
+                ? ahead.stored()
+                : StoredOrder.encode(request.reference(), order, request.logged(), scratch),
             fill(OUT, order.gives(), book),
             fill(IN, order.gets(), book)));
   }

@@ -157,6 +157,15 @@ final class Listing extends Row {
     return get(COMMON_ID);
   }
 
+  /** For looking ahead, as is the next. */
+  static long commonId(Rows<?> rows, int slot) {
+    return rows.peek(slot, COMMON_ID);
+  }
+
+  static int pair(Rows<?> rows, int slot) {
+    return (int) rows.peek(slot, PAIR);
+  }
+
   boolean hasCommonId() {
     return is(COMMON_ID);
   }

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.matching;
 
+import org.tidewater.ledger.table.Digests;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -285,7 +286,14 @@ final class Listings {
 
   long touch(int party) {
     int slot = slotOfListing(party);
-    return slot == Rows.NONE ? 0 : rows.touch(slot);
+    return slot == Rows.NONE ? 0 : rows.touch(slot) + sweeps.touch(slot);
+  }
+
+  void noteId(int party, Digests ids) {
+    int slot = slotOfListing(party);
+    if (slot != Rows.NONE) {
+      ids.add(Unfiled.digestOf(context.salt(), Listing.pair(rows, slot), Listing.commonId(rows, slot)));
+    }
   }
 
   long touchFree(int count) {

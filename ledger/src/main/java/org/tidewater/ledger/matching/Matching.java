@@ -1,5 +1,6 @@
 package org.tidewater.ledger.matching;
 
+import org.tidewater.ledger.table.Digests;
 import java.util.List;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.config.Role;
@@ -90,6 +91,20 @@ public final class Matching {
   /** Only starts the loads of its listing. */
   public long touch(int party) {
     return listings.touch(party);
+  }
+
+  public long digestOfId(int pair, long commonId) {
+    return Unfiled.digestOf(context.salt(), pair, commonId);
+  }
+
+  /** Notes that digest of its listing, which has been loaded. */
+  public void noteId(int party, Digests ids) {
+    listings.noteId(party, ids);
+  }
+
+  /** Starts the loads of where guesses with these are found, and forgets them. */
+  public long touchIds(Digests ids) {
+    return listings.guessing().touch(ids);
   }
 
   /** The same for the rows that so many new ones would take. */

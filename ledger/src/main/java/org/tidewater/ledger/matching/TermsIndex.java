@@ -1,5 +1,6 @@
 package org.tidewater.ledger.matching;
 
+import org.tidewater.ledger.table.Digests;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -206,6 +207,10 @@ final class TermsIndex {
 
   private NavigableMap<Key, Integer> slotsOf(int pair) {
     return occupied.get(pair) ? requireNonNull(trees.get(pair)) : Collections.emptyNavigableMap();
+  }
+
+  long touch(Digests ids) {
+    return unfiled.touch(ids);
   }
 
   boolean hasAny(int pair) {

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.matching;
 
+import org.tidewater.ledger.table.Digests;
 import java.util.function.IntConsumer;
 import org.tidewater.ledger.table.Index;
 import org.tidewater.ledger.table.Rows;
@@ -22,7 +23,7 @@ final class Unfiled {
 
   /** False if it must be filed now. Many with one id would crowd the index. */
   boolean add(Listing listing) {
-    long digest = salt.of(listing.commonId(), listing.pair());
+    long digest = digestOf(salt, listing.pair(), listing.commonId());
     if (!listing.hasCommonId()
         || listing.isOrphan()
         || byId.first(digest) != Index.END
@@ -37,9 +38,17 @@ final class Unfiled {
   boolean remove(Listing listing) {
     boolean wasHere = all.remove(listing);
     if (wasHere) {
-      byId.remove(salt.of(listing.commonId(), listing.pair()), listing.slot());
+      byId.remove(digestOf(salt, listing.pair(), listing.commonId()), listing.slot());
     }
     return wasHere;
+  }
+
+  static long digestOf(Salt salt, int pair, long commonId) {
+    return salt.of(commonId, pair);
+  }
+
+  long touch(Digests ids) {
+    return ids.touch(byId);
   }
 
   boolean hasAny(int pair) {
@@ -48,7 +57,7 @@ final class Unfiled {
 
   /** The slot of the one with this id, or {@link Rows#NONE}. It is very seldom another's. */
   int namesake(int pair, long commonId) {
-    return byId.guess(salt.of(commonId, pair));
+    return byId.guess(digestOf(salt, pair, commonId));
   }
 
   /** As {@link Deferred#drain}. */

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.naming;
 
+import org.tidewater.ledger.command.Foresight;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -137,8 +138,9 @@ public final class Naming implements Principals {
   public HashLock begin(InstructionRow row, Command.Instruct request, int original, long age) {
     Order.Settle order = (Order.Settle) request.order();
     Counterparty other = name(row, request, original);
-    MatchTerms terms = MatchTerms.of(order, context.hasher());
-    HashLock hash = tryGuess(row, order, other, terms);
+    Foresight.Guess ahead = Foresight.guessOf(request);
+    MatchTerms terms = ahead != null ? ahead.terms() : MatchTerms.of(order, context.hasher());
+    HashLock hash = tryGuess(row, order, other, terms, ahead);
     enter(row, order, terms, age);
     return hash != null ? hash : offerOf(row);
   }
@@ -151,12 +153,14 @@ public final class Naming implements Principals {
   }
 
   private @Nullable HashLock tryGuess(
-      InstructionRow row, Order.Settle order, Counterparty other, MatchTerms terms) {
+      InstructionRow row, Order.Settle order, Counterparty other, MatchTerms terms, Foresight.@Nullable Guess ahead) {
     if (isGuessable(order)
         && !other.mayBeInside()
         && row.notBeforeMillis() <= context.nowMillis()) {
-      Secret guess = other.guess(order.holdsSecret(), terms);
-      HashLock hash = context.hasher().hash(guess);
+      Foresight.Guess known =
+          ahead != null && other.wouldGuess(order.holdsSecret(), ahead) ? ahead : null;
+      Secret guess = known != null ? known.secret() : other.guess(order.holdsSecret(), terms);
+      HashLock hash = known != null ? known.hash() : context.hasher().hash(guess);
       if (matching.isWorthAGuess(other.number(), terms) && !hasPlayed(hash, order.holdsSecret())) {
         row.setSecret(guess);
         row.guessUntil(guesses.reviewMillis(row));

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.pair;
 
+import org.tidewater.protocol.value.Secret;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -49,7 +50,11 @@ final class CardIndex {
 
   /** Or 0. A name that no card has now means the last counterparty to have had it. */
   int numberOf(PartyName name) {
-    int number = names.numberOf(name);
+    return numberOf(name, Names.digestOf(name, post.context.hasher()));
+  }
+
+  int numberOf(PartyName name, Secret digest) {
+    int number = names.numberOf(digest);
     if (number == SHARED) {
       return holderAsSpelt(name).map(holder -> holder.number).orElse(0);
     } else if (number != 0) {

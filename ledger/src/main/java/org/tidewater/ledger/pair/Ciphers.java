@@ -1,5 +1,6 @@
 package org.tidewater.ledger.pair;
 
+import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.protocol.value.Address;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Envelope;
@@ -58,6 +59,11 @@ final class Ciphers {
   Address door(Secret key) {
     begin(key, Purpose.DOOR);
     return Address.ofDoor(finish().word0());
+  }
+
+  Secret guess(Secret key, MatchTerms terms) {
+    terms.writeShared(begin(key, Purpose.GUESS));
+    return finish();
   }
 
   Proof proof(Secret key, Attempt attempt) {

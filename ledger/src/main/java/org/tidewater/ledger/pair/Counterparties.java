@@ -97,6 +97,17 @@ public final class Counterparties {
     return lastFound == 0 ? null : get(lastFound);
   }
 
+  /** It is about to be asked for this name, and is spared hashing it. */
+  public void expect(PartyName name, Secret digest) {
+    lastFound = index.numberOf(name, digest);
+    lastSought = name;
+  }
+
+  public GuessKeys guessKeys() {
+    post.guessKeys = post.guessKeys != null ? post.guessKeys : new GuessKeys(post);
+    return post.guessKeys;
+  }
+
   /** Those whose newest trusted card is of a ledger with this name, and has another itself. */
   public Stream<Counterparty> withLedger(PartyName ledger) {
     return index.withLedger(ledger).map(contact -> get(contact.number));
@@ -194,6 +205,7 @@ public final class Counterparties {
 
   private void list(Contact contact) {
     lastSought = null;
+    post.guessKeys = null;
     index.list(contact);
   }
 

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.pair;
 
+import org.tidewater.ledger.command.Foresight;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -95,6 +96,7 @@ public final class Counterparty extends Row {
 
   /** The newest that it is known to have too, or null if it is not live. */
   void setKey(@Nullable PairKey key) {
+    post.guessKeys = null;
     set(LIVE, key != null);
     if (key != null) {
       set(OUTWARD, key.outward());
@@ -195,7 +197,12 @@ public final class Counterparty extends Row {
 
   /** A secret that both sides can work out. They may differ until a note follows a rotation. */
   public Secret guess(boolean weSell, MatchTerms terms) {
-    return guess(getSecret(weSell ? OUTWARD : INWARD), terms);
+    return post.ciphers.guess(getSecret(weSell ? OUTWARD : INWARD), terms);
+  }
+
+  /** Whether that would give the same now. */
+  public boolean wouldGuess(boolean weSell, Foresight.Guess earlier) {
+    return getSecret(weSell ? OUTWARD : INWARD).equals(earlier.key());
   }
 
   /** What it may have been under any pair of cards, with today's first. */
@@ -204,11 +211,6 @@ public final class Counterparty extends Row {
             Stream.of(getSecret(weSell ? OUTWARD : INWARD)),
             contact().keys.all().map(key -> weSell ? key.outward() : key.inward()))
         .distinct()
-        .map(key -> guess(key, terms));
-  }
-
-  private Secret guess(Secret key, MatchTerms terms) {
-    terms.writeShared(post.ciphers.begin(key, Ciphers.Purpose.GUESS));
-    return post.ciphers.finish();
+        .map(key -> post.ciphers.guess(key, terms));
   }
 }

@@ -25,8 +25,7 @@ final class Names {
   }
 
   /** Or 0. */
-  int numberOf(PartyName name) {
-    Secret digest = digestOf(name);
+  int numberOf(Secret digest) {
     return (int) (cells[placeOf(digest.word0(), digest.word1()) + 1] & NUMBER);
   }
 
@@ -34,7 +33,7 @@ final class Names {
     if (4 * taken >= cells.length) {
       rehash();
     }
-    Secret digest = digestOf(name);
+    Secret digest = digestOf(name, hasher);
     put(digest.word0(), (digest.word1() & ~NUMBER) | number);
   }
 
@@ -68,7 +67,7 @@ final class Names {
     return at;
   }
 
-  private Secret digestOf(PartyName name) {
+  static Secret digestOf(PartyName name, Hasher hasher) {
     byte[] key = name.key().getBytes(StandardCharsets.UTF_8);
     return hasher.secretOf(key, key.length);
   }

@@ -39,6 +39,9 @@ final class Post {
 
   Counterparties.@Nullable Listener listener;
 
+  /** Null from each change of a key or a name until it is next wanted. */
+  @Nullable GuessKeys guessKeys;
+
   /** In all circuits and trunks, for the reckoning of memory. */
   int queuedBodies;
 

@@ -154,7 +154,7 @@ public final class Parties {
     timers = new InstructionTimers(context, table);
     sweeps = new Sweeps(InstructionTable.numbersIn(table.rows()));
     footprint = new Footprint(context.memory());
-    dues = new Dues(table, book, footprint);
+    dues = new Dues(table, book, footprint, sweeps);
 
     // What an instruction may wait for. The order of the sweeps is part of a snapshot.
     allocator =
@@ -464,7 +464,7 @@ public final class Parties {
 
   public PartyLookahead lookahead(HoldingLookahead holdings, int most) {
     return new PartyLookahead(
-        table, timers, naming.matching(), archive, journal, holdings, context, allocator, most);
+        table, timers, sweeps, naming.matching(), archive, journal, holdings, context, allocator, most);
   }
 
   /** Brings the book's expected and promised figures up to date, for a read. */

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.context.Sweeps;
+import org.tidewater.ledger.command.Foresight;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.attempt.AttemptRow.Giving;
 import org.tidewater.ledger.book.HoldingLookahead;
@@ -25,6 +27,7 @@ public final class PartyLookahead implements RecordLookahead.Owners {
 
   private final InstructionTable table;
   private final InstructionTimers timers;
+  private final Sweeps sweeps;
   private final Matching matching;
   private final Archive archive;
   private final Journal journal;
@@ -40,12 +43,15 @@ public final class PartyLookahead implements RecordLookahead.Owners {
   private final Digests references;
   private final Digests hashes;
   private final Digests archived;
+  private final Digests screened;
+  private final Digests ids;
   private final Digests credited;
   private int size;
 
   PartyLookahead(
       InstructionTable table,
       InstructionTimers timers,
+      Sweeps sweeps,
       Matching matching,
       Archive archive,
       Journal journal,
@@ -55,6 +61,7 @@ public final class PartyLookahead implements RecordLookahead.Owners {
       int most) {
     this.table = table;
     this.timers = timers;
+    this.sweeps = sweeps;
     this.matching = matching;
     this.archive = archive;
     this.journal = journal;
@@ -66,6 +73,8 @@ public final class PartyLookahead implements RecordLookahead.Owners {
     references = new Digests(most);
     hashes = new Digests(most);
     archived = new Digests(2 * most);
+    screened = new Digests(2 * most);
+    ids = new Digests(most);
     credited = new Digests(most);
     holdings.alsoLoad(allocator::touchLine);
   }
@@ -90,10 +99,19 @@ public final class PartyLookahead implements RecordLookahead.Owners {
   }
 
   public void instruction(Command.Instruct request, Order.Settle order, HashLock hash) {
-    noteKeys(
-        table.digestOf(request.client(), request.reference()),
-        archive.keyOf(request.client(), request.reference()),
-        hash);
+    long referenceDigest = table.digestOf(request.client(), request.reference());
+    Foresight ahead = request.logged().foresight();
+    if (ahead == null || ahead.lackedBy() == null) {
+      noteKeys(referenceDigest, archive.keyOf(request.client(), request.reference()), hash);
+    } else {
+      references.add(referenceDigest);
+      hashes.add(table.digestOf(hash));
+      screened.add(ahead.referenceKey());
+      screened.add(ahead.hashKey());
+    }
+    if (ahead != null && ahead.guess() instanceof Foresight.Guess guess) {
+      ids.add(matching.digestOfId(guess.pair(), guess.terms().commonId()));
+    }
     Split gives = order.gives();
     if (gives != null) {
       holdings.note(gives.allocations().getFirst().account(), gives.asset());
@@ -109,6 +127,7 @@ public final class PartyLookahead implements RecordLookahead.Owners {
   /** For the new instructions. */
   public long loadKeys() {
     long sum = table.rows().touchFree(hashes.size()) + matching.touchFree(hashes.size());
+    sum += matching.touchIds(ids) + archive.touchScreened(screened);
     return sum + table.touch(references, hashes) + archive.touchAll(archived);
   }
 
@@ -156,10 +175,14 @@ public final class PartyLookahead implements RecordLookahead.Owners {
   /** For those that will book their last leg. It forgets them all. */
   public long loadEndings() {
     long sum = 0;
+    for (int i = 0; i < size; i++) {
+      sum += matching.touch(slots[i]) + sweeps.touch(slots[i]);
+    }
     while (size > 0) {
-      sum += matching.touch(slots[--size]);
+      matching.noteId(slots[--size], ids);
     }
     return sum
+        + matching.touchIds(ids)
         + table.touch(references, hashes)
         + archive.touchNewest(archived)
         + recentCredits.touchRows(credited);

@@ -24,6 +24,15 @@ public final class HeldLog {
     polled = applied;
   }
 
+  public long lastIndex() {
+    return log.lastIndex();
+  }
+
+  /** One that it holds. */
+  public Entry entry(long index) {
+    return log.entry(index);
+  }
+
   long committed() {
     return committed;
   }

@@ -1,5 +1,6 @@
 package org.tidewater.replica.log;
 
+import org.tidewater.ledger.Preparation;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,30 @@ public final class EntryBody {
   /** A client's batch, and where it lies among an entry's commands. */
   private record Submission(long id, int from, int to) {}
 
+  /** An entry's commands, which are applied once. */
+  public static final class Decoded {
+    private final long timeMillis;
+    private final List<Command> commands = new ArrayList<>();
+    private final List<Submission> submissions = new ArrayList<>();
+
+    private Decoded(long timeMillis) {
+      this.timeMillis = timeMillis;
+    }
+
+    /** Any one thread may call it. */
+    public Decoded preparedBy(Preparation preparation) {
+      preparation.prepare(commands);
+      return this;
+    }
+
+    public void applyTo(StateMachine ledger, Results listener) {
+      List<Result> results = ledger.applyAll(timeMillis, commands);
+      for (Submission one : submissions) {
+        listener.applied(one.id(), results.subList(one.from(), one.to()));
+      }
+    }
+  }
+
   private final ByteWriter out = new ByteWriter();
 
   /** The first entry of a term. It has no time, because no majority has agreed on one yet. */
@@ -61,31 +86,30 @@ public final class EntryBody {
   }
 
   public static void apply(byte[] body, StateMachine ledger, Results listener) {
-    if (body.length == 0) {
-      return;
+    if (body.length > 0) {
+      decode(body, ledger.config().rules()).applyTo(ledger, listener);
     }
-    ByteReader in = open(body, ledger);
-    long timeMillis = in.readLong();
-    List<Command> commands = new ArrayList<>();
-    List<Submission> submissions = new ArrayList<>();
+  }
+
+  /** Of a body that is not blank. Any thread may call it. */
+  public static Decoded decode(byte[] body, Rules own) {
+    ByteReader in = open(body, own);
+    Decoded decoded = new Decoded(in.readLong());
     while (in.remaining() > 0) {
       switch (in.readByte()) {
-        case COMMAND -> commands.add(CommandCodec.read(in));
-        case SUBMISSION -> submissions.add(readSubmission(in, commands));
+        case COMMAND -> decoded.commands.add(CommandCodec.read(in));
+        case SUBMISSION -> decoded.submissions.add(readSubmission(in, decoded.commands));
         default -> throw new MalformedException("unknown item in a log entry");
       }
     }
-    List<Result> results = ledger.applyAll(timeMillis, commands);
-    for (Submission one : submissions) {
-      listener.applied(one.id(), results.subList(one.from(), one.to()));
-    }
+    return decoded;
   }
 
   /** Throws {@link MalformedException} unless this ledger's rules wrote every entry. */
   public static void checkRules(EntryRun run, LedgerReader ledger) {
     for (Entry entry : run.entries()) {
       if (entry.body().length > 0) {
-        var _ = open(entry.body(), ledger);
+        var _ = open(entry.body(), ledger.config().rules());
       }
     }
   }
@@ -118,7 +142,7 @@ public final class EntryBody {
     if (body.length == 0 || body.length > TURN_BYTES) {
       return null;
     }
-    ByteReader in = open(body, ledger);
+    ByteReader in = open(body, ledger.config().rules());
     in.readLong();
     return in.remaining() > 0
             && in.readByte() == COMMAND
@@ -127,11 +151,10 @@ public final class EntryBody {
         : null;
   }
 
-  private static ByteReader open(byte[] body, LedgerReader ledger) {
+  private static ByteReader open(byte[] body, Rules own) {
     ByteReader in = new ByteReader(body);
     in.expectVersion(VERSION, "a log entry");
     long stamp = in.readLong();
-    Rules own = ledger.config().rules();
     if (stamp != own.stamp()) {
       throw new MalformedException(
           "a log entry was written under the rules %s, and this release has %s; see docs/operate/upgrade.md"

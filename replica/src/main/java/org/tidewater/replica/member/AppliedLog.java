@@ -1,5 +1,6 @@
 package org.tidewater.replica.member;
 
+import org.tidewater.replica.port.Background;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -33,10 +34,12 @@ final class AppliedLog {
   private final RaftContext context;
   private final GroupMember.Listener listener;
   private final CrossCheck crossCheck;
+  private final Background background;
   private final Deferral deferral = new Deferral();
   private RaftGroup raft;
   private StateMachine ledger;
   private Fixtures fixtures;
+  private ReadAhead ahead;
   private Position applied;
   private Lineage lineage;
   private long digest;
@@ -52,9 +55,11 @@ final class AppliedLog {
       RaftContext context,
       GroupMember.Listener listener,
       CrossCheck crossCheck,
+      Background background,
       LogReplay recovered,
       Position mark) {
     this.mark = mark;
+    this.background = background;
     this.context = context;
     this.listener = listener;
     this.crossCheck = crossCheck;
@@ -64,6 +69,7 @@ final class AppliedLog {
   void adopt(LogReplay replay) {
     ledger = replay.ledger();
     fixtures = new Fixtures();
+    ahead = new ReadAhead(background);
     applied = replay.applied();
     lastFilled = applied;
     lodged = new LodgedWork(ledger.recovery().protection(), applied.index());
@@ -95,6 +101,11 @@ final class AppliedLog {
     return deferral.dueMillis(raft, nowMillis);
   }
 
+  /** Call it once the log has grown. */
+  void readAhead() {
+    ahead.follow(raft.log(), applied.index(), ledger);
+  }
+
   void applyCommitted() {
     var _ = applyCommitted(Long.MAX_VALUE);
   }
@@ -108,6 +119,7 @@ final class AppliedLog {
       }
       long workBefore = ledger.work();
       apply(entry);
+      readAhead();
       bytes += entry.body().length + (ledger.work() - workBefore) / LOOKS_A_BYTE;
     }
     if (bytes > 0 && !raft.log().hasCommitted()) {
@@ -118,8 +130,8 @@ final class AppliedLog {
 
   private void apply(Entry entry) {
     long outcomes = ledger.newsCount();
-    EntryBody.apply(
-        entry.body(),
+    ahead.apply(
+        entry,
         ledger,
         (submission, results) -> {
           lastBatchIndex = entry.index();

@@ -103,7 +103,7 @@ public final class GroupMember {
             this::send);
     crossCheck = new CrossCheck(context, observer, this::diverge);
     Position mark = host.marks().getOrDefault(config.name(), Position.START);
-    log = new AppliedLog(context, listener, crossCheck, recovered, mark);
+    log = new AppliedLog(context, listener, crossCheck, ports.background(), recovered, mark);
     confirmation = new Confirmation(context, log, crossCheck, wake);
     childBookmarks = new HeldBookmarks(context, log);
     gate = new Gate(context, log, confirmation, keeper != null, config.bookmarks() != null, wake);
@@ -188,6 +188,7 @@ public final class GroupMember {
       }
     }
     raft().handle(peer, message);
+    log.readAhead();
     if (message instanceof PeerMessage.Append append && append.trimmed()) {
       log.applyCommitted();
       if (append.term() == raft().term() && append.committed() > applied().index()) {
@@ -272,6 +273,7 @@ public final class GroupMember {
       return Long.MAX_VALUE;
     }
     if (fitness.isRunning()) {
+      log.readAhead();
       raft()
           .clock()
           .saveIfQuiet(ledger().nowMillis(), () -> log.nextTimerMillis() != Long.MAX_VALUE);

@@ -2,6 +2,8 @@ package org.tidewater.replica.port;
 
 /** Runs slow work away from the loop. */
 public interface Background {
+  int NO_SPARE_CORE = Integer.MAX_VALUE;
+
   /**
    * Runs {@code work} on any thread and then {@code completion} on the loop, followed by a turn.
    * Neither runs before this call returns. The work throws no exception, and its effects must be
@@ -14,6 +16,20 @@ public interface Background {
    * at a time. A driver with no thread to spare does it on the loop.
    */
   default Job beginAtOnce(Runnable work) {
+    work.run();
+    return Job.DONE;
+  }
+
+  /** The size from which an entry is worth preparing {@linkplain #beginAhead ahead}. */
+  default int leastBytesAhead() {
+    return NO_SPARE_CORE;
+  }
+
+  /**
+   * Begins work whose result the loop will soon want. Nothing follows it, and if no thread has come
+   * to it by then, {@link Job#await} does it.
+   */
+  default Job beginAhead(Runnable work) {
     work.run();
     return Job.DONE;
   }

@@ -1,5 +1,6 @@
 package org.tidewater.server.http;
 
+import org.tidewater.server.http.connection.Spelling;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -80,6 +81,7 @@ public final class HttpApi {
   private final byte[] openApi = readOpenApi();
   private final ProcedureEndpoints procedures = new ProcedureEndpoints();
   private final ConnectionRoom room;
+  private final Spelling spelling;
   private final UpgradeEndpoints upgrade;
 
   /**
@@ -96,7 +98,9 @@ public final class HttpApi {
       KnownOperators knownOperators,
       Function<LedgerName, LedgerKey> keys,
       Upgrades upgrades,
-      long descriptors) {
+      long descriptors,
+      boolean hasSpareCore) {
+    this.spelling = new Spelling(hasSpareCore);
     this.upgrade = new UpgradeEndpoints(upgrades);
     this.writes = new Writes(keys);
     this.uploadStarts = new UploadStarts(keys);
@@ -112,7 +116,7 @@ public final class HttpApi {
   public void configure(ChannelPipeline pipeline) {
     Channel channel = pipeline.channel();
     room.enter(channel);
-    HttpConnection connection = new HttpConnection(channel, room);
+    HttpConnection connection = new HttpConnection(channel, room, spelling);
     pipeline.addLast(
         // One turn's replies leave as one TLS record and one system call.
         new FlushConsolidationHandler(

@@ -1,5 +1,8 @@
 package org.tidewater.server.loop;
 
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import static java.util.Objects.requireNonNull;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -13,13 +16,23 @@ public final class BackgroundThreads implements Background, AutoCloseable {
   /** Three, so that a long snapshot and a long copy do not hold up the log's next file. */
   private static final int THREADS = 3;
 
+  /** A shorter entry is prepared sooner than another thread could be woken. */
+  private static final int LEAST_BYTES_AHEAD = 4 << 10;
+
   private final Executor loop;
   private final ExecutorService threads;
   private final ExecutorService urgent;
   private final ExecutorService apart;
+  private final ExecutorService ahead;
+  private final boolean hasSpareCore;
   private final Consumer<Throwable> onFailure;
 
-  public BackgroundThreads(String name, Executor loop, Consumer<Throwable> onFailure) {
+  public BackgroundThreads(
+      String name, Executor loop, boolean hasSpareCore, Consumer<Throwable> onFailure) {
+    this.hasSpareCore = hasSpareCore;
+    ahead =
+        Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().daemon().name("ahead-" + name).factory());
     this.loop = loop;
     this.onFailure = onFailure;
     threads =
@@ -72,6 +85,37 @@ public final class BackgroundThreads implements Background, AutoCloseable {
     };
   }
 
+  @Override
+  public int leastBytesAhead() {
+    return hasSpareCore ? LEAST_BYTES_AHEAD : NO_SPARE_CORE;
+  }
+
+  @Override
+  public Job beginAhead(Runnable work) {
+    FutureTask<?> task = new FutureTask<>(work, null);
+    ahead.execute(task);
+    return new Job() {
+      @Override
+      public boolean isDone() {
+        return task.isDone();
+      }
+
+      @Override
+      public void await() {
+        task.run(); // It does nothing if the other thread has begun.
+        try {
+          task.get();
+        } catch (ExecutionException e) {
+          Errors.escalate(requireNonNull(e.getCause()));
+          throw new IllegalStateException("work that was begun ahead has failed", e.getCause());
+        } catch (InterruptedException e) {
+          Thread.currentThread().interrupt();
+          throw new IllegalStateException("a loop was interrupted", e);
+        }
+      }
+    };
+  }
+
   private void onLoop(Runnable task) {
     try {
       loop.execute(task);
@@ -84,6 +128,7 @@ public final class BackgroundThreads implements Background, AutoCloseable {
   @Override
   public void close() {
     apart.shutdown(); // A store that is out must not hold up a stop or a switch.
+    ahead.shutdown();
     urgent.close();
     threads.close();
   }

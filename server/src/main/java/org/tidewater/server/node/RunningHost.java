@@ -1,5 +1,6 @@
 package org.tidewater.server.node;
 
+import org.tidewater.server.loop.SpareCores;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.UnixOperatingSystemMXBean;
@@ -67,6 +68,7 @@ final class RunningHost implements AutoCloseable {
   private final File dataFolder;
   private final int number;
   private final long descriptors;
+  private final boolean hasSpareCores;
   private final EventLoop loop;
   private final BackgroundThreads background;
   private final Connections connections;
@@ -99,8 +101,9 @@ final class RunningHost implements AutoCloseable {
             .withFirstStart(new Known(files.folder()).isFirstStart());
     Disk disk = data.watchedDisk(id);
     dataFolder = data.file(id.value()).toFile();
+    hasSpareCores = hasSpareCores(files.config());
     loop =
-        isLoneRoot(files.config())
+        hasSpareCores
             ? EventLoop.withSocketThread(id.value(), clock, onHalt)
             : new EventLoop(id.value(), clock, onHalt);
     try {
@@ -109,7 +112,7 @@ final class RunningHost implements AutoCloseable {
       loop.close();
       throw e;
     }
-    background = new BackgroundThreads(id + "-background", loop.executor(), onHalt);
+    background = new BackgroundThreads(id + "-background", loop.executor(), hasSpareCores, onHalt);
     Ports ports =
         new Ports(
             clock,
@@ -148,11 +151,11 @@ final class RunningHost implements AutoCloseable {
         Certificates.encode(PemFiles.read(files.folder().resolve(authority)).getFirst()));
   }
 
-  /** Every trade passes a root's loop, and such a root has the cores to take TLS off it. */
-  private static boolean isLoneRoot(NodeConfig node) {
+  /** Every trade passes a root's loop, so a lone root is always taken to have them. */
+  private static boolean hasSpareCores(NodeConfig node) {
     List<LedgerEntry> ledgers =
         node.loops().stream().flatMap(each -> each.ledgers().stream()).toList();
-    return ledgers.size() == 1 && ledgers.getFirst().role().isRoot();
+    return ledgers.size() == 1 && (ledgers.getFirst().role().isRoot() || SpareCores.areGranted());
   }
 
   Connections connections() {
@@ -304,7 +307,8 @@ final class RunningHost implements AutoCloseable {
         connections,
         keys::of,
         standby.seenFrom(host.switchover()),
-        descriptors);
+        descriptors,
+        hasSpareCores);
   }
 
   /** Clients get half, since a host halts if it cannot open a file. */

@@ -220,6 +220,10 @@ final class ApiRig implements AutoCloseable {
 
   /** One that is on no port yet. */
   HttpApi api(List<ScriptedReplica> hosted, long descriptors) {
+    return api(hosted, descriptors, false);
+  }
+
+  private HttpApi api(List<ScriptedReplica> hosted, long descriptors, boolean hasSpareCore) {
     return new HttpApi(
         List.copyOf(hosted),
         CREDENTIALS,
@@ -227,13 +231,14 @@ final class ApiRig implements AutoCloseable {
         knownOperators,
         ledger -> LedgerKey.draw(new SplittableRandom(ledger.hashCode())),
         new StagedRelease(),
-        descriptors);
+        descriptors,
+        hasSpareCore);
   }
 
   private void serve(SslContext tls, List<ScriptedReplica> hosted) throws IOException {
     SystemClock clock = new SystemClock();
     EventLoop loop = new EventLoop("api-test", clock, escaped::add);
-    HttpApi api = api(hosted, Long.MAX_VALUE);
+    HttpApi api = api(hosted, Long.MAX_VALUE, /* hasSpareCore= */ true);
     loop.drive(
         () -> {
           hosted.forEach(ScriptedReplica::turn);

@@ -56,6 +56,12 @@ final class HostProcess implements Clock, Network, Background, Observer {
     this.monotonicOffsetMillis = dice.nextInt(1_000_000);
   }
 
+  /** Half of all lives prepare every entry, so the digests compare those that do with the rest. */
+  @Override
+  public int leastBytesAhead() {
+    return monotonicOffsetMillis % 2 == 0 ? 1 : NO_SPARE_CORE;
+  }
+
   void open() {
     MountedDisk disk = new MountedDisk(machine.drive(), this, world.trace());
     try {

@@ -56,6 +56,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private final Channel channel;
   private final ConnectionRoom room;
+  private final Spelling spelling;
   private final RequestOrder order;
   private final Deque<Reply> waiting = new ArrayDeque<>();
   private final HeldGoodbye goodbye = new HeldGoodbye(this);
@@ -77,7 +78,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private long askedNanos;
   private long sentNanos = System.nanoTime();
 
-  public HttpConnection(Channel channel, ConnectionRoom room) {
+  public HttpConnection(Channel channel, ConnectionRoom room, Spelling spelling) {
+    this.spelling = spelling;
     this.room = room;
     this.channel = channel;
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
@@ -127,6 +129,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
    */
   public boolean hasUntakenReplies() {
     return untaken > 0 && stream == null && quota != null && quota.isInTheWaySince(refusalsBefore);
+  }
+
+  Spelling spelling() {
+    return spelling;
   }
 
   public RequestOrder order() {

@@ -323,6 +323,10 @@ public final class Reply {
     return heldBytes;
   }
 
+  public Spelling spelling() {
+    return connection.spelling();
+  }
+
   public EventExecutor loop() {
     return connection.channel().eventLoop();
   }

@@ -1,5 +1,7 @@
 package org.tidewater.server.http.read;
 
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.buffer.ByteBufAllocator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -25,6 +27,8 @@ public final class EventStream<T> implements OpenEndedBody {
   private static final int BACKLOG_PER_WRITE = 500;
 
   private static final int MOST_PER_WRITE = 10_000;
+  private static final int MOST_BEING_SPELT = 4;
+  private static final ByteBufAllocator UNPOOLED = new UnpooledByteBufAllocator(false);
   private static final int MAX_MISSED_HEARTBEATS = 12;
   private static final byte[] HEARTBEAT = ":\n\n".getBytes(UTF_8);
 
@@ -47,6 +51,7 @@ public final class EventStream<T> implements OpenEndedBody {
   private boolean scheduled;
   private boolean waiting;
   private boolean keepsUp;
+  private int beingSpelt;
   private int missedHeartbeats;
 
   EventStream(Caller caller, ClientId client, long after, EventSource<T> source, Reply reply) {
@@ -146,7 +151,7 @@ public final class EventStream<T> implements OpenEndedBody {
       open.close();
       return;
     }
-    if (!confirmed || !open.channel().isWritable()) {
+    if (!confirmed || !open.channel().isWritable() || beingSpelt == MOST_BEING_SPELT) {
       caller.ledger().streams().giveWay(client, this);
       return;
     }
@@ -159,13 +164,34 @@ public final class EventStream<T> implements OpenEndedBody {
     List<T> due =
         events.items().stream().takeWhile(one -> source.numberOf(one) <= cleared).toList();
     if (!due.isEmpty()) {
-      var _ = open.send(new DefaultHttpContent(source.encode(due, open.channel().alloc())));
+      send(due, open);
       last = source.numberOf(due.getLast());
     }
     keepsUp = last >= Math.min(cleared, events.last());
     if (!keepsUp && backlog > 0) {
       pumpLater();
     }
+  }
+
+  /** A short run must not overtake a long one that is being spelt. */
+  private void send(List<T> run, HttpConnection open) {
+    if (beingSpelt == 0 && !(source.mayLead() && reply.spelling().takes(run.size()))) {
+      var _ = open.send(new DefaultHttpContent(source.encode(run, open.channel().alloc())));
+      return;
+    }
+    beingSpelt++;
+    reply
+        .spelling()
+        .spell(
+            reply,
+            // Not from a pool, since a loop that stops would never give it back.
+            () -> source.encode(run, UNPOOLED),
+            bytes -> {
+              var _ = open.send(new DefaultHttpContent(bytes));
+              if (beingSpelt-- == MOST_BEING_SPELT) {
+                pumpLater();
+              }
+            });
   }
 
   /** Has the newest events confirmed, and writes again if that takes time. */

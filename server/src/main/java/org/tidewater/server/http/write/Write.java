@@ -1,5 +1,9 @@
 package org.tidewater.server.http.write;
 
+import org.tidewater.api.json.Json;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import java.util.function.Supplier;
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -121,7 +125,7 @@ public final class Write<T> {
   }
 
   private static void answer(Caller caller, Command.Request command, Result result, Reply reply) {
-    Object document = describe(caller, command, result).orThrow();
+    Object document = describe(caller, command, result, caller.replica().agreedMillis()).orThrow();
     boolean created = document instanceof Receipt receipt && receipt.created();
     reply.json(created ? HttpResponseStatus.CREATED : HttpResponseStatus.OK, document);
   }
@@ -174,7 +178,16 @@ public final class Write<T> {
       }
     }
     Consumer<List<Result>> answer =
-        results -> answerAll(merge(caller, commands, results, invalid), inRows, reply);
+        results -> {
+          long nowMillis = caller.replica().agreedMillis();
+          Supplier<Spelt> spell =
+              () -> Spelt.of(merge(caller, commands, results, invalid, nowMillis), inRows);
+          if (reply.spelling().takes(results.size())) {
+            reply.spelling().spell(reply, spell, spelt -> spelt.send(caller, reply));
+          } else {
+            spell.get().send(caller, reply);
+          }
+        };
     if (commands.isEmpty()) {
       return () -> answer.accept(List.of());
     }
@@ -193,12 +206,23 @@ public final class Write<T> {
                 reply.onAnswer(results -> answer.accept(results.subList(first, results.size()))));
   }
 
-  private static void answerAll(List<ItemResult<Object>> results, boolean inRows, Reply reply) {
-    if (inRows) {
-      reply.bytes(
-          HttpResponseStatus.OK, Wire.ROWS_TYPE + "; charset=utf-8", ReceiptRows.write(results));
-    } else {
-      reply.ok(new Batch.Reply<>(results));
+  /** A batch's answer, and the refusals in it. */
+  @SuppressWarnings("ArrayRecordComponent") // Never changed or compared.
+  private record Spelt(CharSequence type, byte[] body, List<ApiError> errors) {
+    static Spelt of(List<ItemResult<Object>> results, boolean inRows) {
+      List<ApiError> errors =
+          results.stream().map(ItemResult::error).filter(Objects::nonNull).toList();
+      return inRows
+          ? new Spelt(Wire.ROWS_TYPE + "; charset=utf-8", ReceiptRows.write(results), errors)
+          : new Spelt(
+              HttpHeaderValues.APPLICATION_JSON,
+              Json.MAPPER.writeValueAsBytes(new Batch.Reply<>(results)),
+              errors);
+    }
+
+    void send(Caller caller, Reply reply) {
+      errors.forEach(caller.ledger().refusals()::count);
+      reply.bytes(HttpResponseStatus.OK, type, body);
     }
   }
 
@@ -219,10 +243,11 @@ public final class Write<T> {
       Caller caller,
       List<Command.Request> commands,
       List<Result> results,
-      List<InvalidItem> invalid) {
+      List<InvalidItem> invalid,
+      long nowMillis) {
     List<ItemResult<Object>> merged = new ArrayList<>(commands.size() + invalid.size());
     for (int i = 0; i < commands.size(); i++) {
-      merged.add(describe(caller, commands.get(i), results.get(i)));
+      merged.add(describe(caller, commands.get(i), results.get(i), nowMillis));
     }
     for (InvalidItem item : invalid) {
       if (!item.logged()) {
@@ -231,12 +256,12 @@ public final class Write<T> {
         merged.set(item.place(), ItemResult.failed(item.error()));
       }
     }
-    merged.forEach(item -> caller.ledger().refusals().count(item.error()));
     return merged;
   }
 
+  /** Any thread may call it, except for a control. No batch has one. */
   private static ItemResult<Object> describe(
-      Caller caller, Command.Request command, Result result) {
+      Caller caller, Command.Request command, Result result, long nowMillis) {
     return switch (result) {
       case Result.Refused refused
           when refused.reason() == Refusal.UNKNOWN_REFERENCE
@@ -249,7 +274,7 @@ public final class Write<T> {
           ItemResult.of(
               command instanceof Control control
                   ? caller.view(control.client(), accepted.instruction(), Consistency.AS_IT_STANDS)
-                  : InstructionViews.receipt(accepted, caller.replica().agreedMillis()));
+                  : InstructionViews.receipt(accepted, nowMillis));
       case Result.Done _ ->
           ItemResult.of(
               command instanceof Command.Open(var account)
