@@ -17,12 +17,12 @@ class DuesTest {
 
   @Test
   void aFirstReadCountsAllThatIsOpenHoweverManyThereAre() {
-    List<Handle> sales = Stream.generate(() -> net.sell("alpha", 2, 3)).limit(9_000).toList();
+    List<Handle> sales = Stream.generate(() -> net.sell("alpha", 2, 3)).limit(34_000).toList();
     sales.subList(0, 1_000).forEach(Handle::cancel);
 
-    assertDue(8_000);
+    assertDue(33_000);
     sales.subList(1_000, 2_000).forEach(Handle::cancel);
-    assertDue(7_000);
+    assertDue(32_000);
   }
 
   @Test

@@ -71,6 +71,9 @@ final class TestNetwork {
   /** Restored from a snapshot now and then, and fed the same commands. */
   private final Map<String, Ledger> twins = new LinkedHashMap<>();
 
+  /** A twin's commands are prepared as on a spare core, from its books of one command before. */
+  final Map<String, Preparation> preparations = new LinkedHashMap<>();
+
   private final Random secrets = new Random(1);
   Random entropy = new Random(2);
 
@@ -218,9 +221,13 @@ final class TestNetwork {
     ByteWriter logged = new ByteWriter();
     CommandCodec.write(command, logged);
     Result result = ledgers.get(ledger).apply(nowMillis, command);
-    assertThat(
-            twins.get(ledger).apply(nowMillis, CommandCodec.read(new ByteReader(logged.toArray()))))
-        .isEqualTo(result);
+    Command decoded = CommandCodec.read(new ByteReader(logged.toArray()));
+    Ledger twin = twins.get(ledger);
+    Preparation earlier = preparations.put(ledger, twin.preparation());
+    if (earlier != null) {
+      earlier.prepare(List.of(decoded));
+    }
+    assertThat(twin.apply(nowMillis, decoded)).isEqualTo(result);
     afterEach.accept(ledger);
     return result;
   }

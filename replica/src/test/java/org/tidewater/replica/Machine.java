@@ -58,6 +58,11 @@ final class Machine implements Background, Clock, Observer {
     this.config = config;
   }
 
+  @Override
+  public int leastBytesAhead() {
+    return 1;
+  }
+
   void start() {
     long seed = rig.random.nextLong();
     Ports ports =

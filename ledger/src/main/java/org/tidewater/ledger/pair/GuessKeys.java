@@ -48,12 +48,7 @@ public final class GuessKeys {
       if (pair == null) {
         return null;
       }
-      MatchTerms terms;
-      try {
-        terms = MatchTerms.of(order, hasher);
-      } catch (IllegalArgumentException _) {
-        return null; // Nothing has vetted it yet, and its deadline may be past the last moment.
-      }
+      MatchTerms terms = MatchTerms.of(order, hasher);
       Secret key = order.holdsSecret() ? pair.outward : pair.inward;
       Secret secret = ciphers.guess(key, terms);
       return new Foresight.Guess(terms, pair.name, pair.number, key, secret, hasher.hash(secret));
