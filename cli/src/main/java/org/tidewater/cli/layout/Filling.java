@@ -1,10 +1,16 @@
 package org.tidewater.cli.layout;
 
+import java.util.Map;
+import java.util.HashMap;
 import org.jspecify.annotations.Nullable;
 
 /** What has been placed on one machine so far. Work is in {@link Traffic#leaderCores cores}. */
 final class Filling {
   final Machine machine;
+
+  /** How many operators have a replica both here and on each other machine. */
+  final Map<Filling, Integer> shared = new HashMap<>();
+
   int nextPort;
   int processes;
   int leaders;

@@ -258,7 +258,7 @@ public final class MachinePlacement {
             .filter(each -> site == null || site.equals(each.site()))
             .sorted(
                 comparingLong((Filling each) -> inSameSite(each, own))
-                    .thenComparingDouble(each -> each.loadWith(work)))
+                    .thenComparingDouble(each -> each.loadWith(work * (1 + shared(each, own)))))
             .toList();
     if (ranked.isEmpty()) {
       throw new IllegalArgumentException(
@@ -282,7 +282,21 @@ public final class MachinePlacement {
     }
     best.work += work;
     best.processes++;
+    for (Filling peer : own) {
+      best.shared.merge(peer, 1, Integer::sum);
+      peer.shared.merge(best, 1, Integer::sum);
+    }
     return best;
+  }
+
+  /**
+   * Machines fill in the same order in every site, so they would come in sets that share all their
+   * ledgers. A machine that failed or was robbed would then put all its leaders on one other. Where
+   * there are few machines that cannot be helped, and only the excess counts.
+   */
+  private int shared(Filling candidate, List<Filling> own) {
+    int usual = (int) (sites * candidate.processes / fillings.size());
+    return own.stream().anyMatch(peer -> candidate.shared.getOrDefault(peer, 0) > usual) ? 1 : 0;
   }
 
   /** A small site that fills early may leave the last operators too few to spread over. */

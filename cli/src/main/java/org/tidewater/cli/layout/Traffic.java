@@ -74,7 +74,7 @@ public final class Traffic {
     return topology.member(ledger).kind().isRoot();
   }
 
-  boolean hasChildren(LedgerName ledger) {
+  public boolean hasChildren(LedgerName ledger) {
     return children(ledger) > 0;
   }
 

@@ -1,5 +1,7 @@
 package org.tidewater.cli.local;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import org.tidewater.cli.layout.JvmOptions;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -20,6 +22,16 @@ import org.tidewater.server.upgrade.Upgrade;
 final class Launcher implements Closeable {
   private static final Path SETSID = Path.of("/usr/bin/setsid");
   private static final Path JAVA = Path.of(System.getProperty("java.home"), "bin", "java");
+
+  private static final Path NICE = Path.of("/usr/bin/nice");
+
+  /** Linux may share processors among sessions first, and then only a session's niceness counts. */
+  private static final List<String> GIVING_WAY =
+      List.of(
+          "sh",
+          "-c",
+          "{ echo 5 >/proc/self/autogroup; } 2>/dev/null; exec " + NICE + " -n 5 \"$@\"",
+          "sh");
 
   private final NetworkFolder folder;
   private final Plan plan;
@@ -52,15 +64,24 @@ final class Launcher implements Closeable {
     if (reaper == null && !detached) {
       reaper = new Reaper();
     }
-    String options = "@" + config.resolveSibling(NetworkFolder.JVM_OPTIONS);
+    Path options = config.resolveSibling(NetworkFolder.JVM_OPTIONS);
+    List<String> command = new ArrayList<>(givesWay(options) ? GIVING_WAY : List.of());
+    command.addAll(List.of(JAVA.toString(), "@" + options, main.getName(), config.toString()));
     ProcessBuilder builder =
-        inOwnSession(JAVA.toString(), options, main.getName(), config.toString())
+        inOwnSession(command.toArray(String[]::new))
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(log.toFile()));
     builder.environment().put("CLASSPATH", classPath);
     Process process = builder.start();
     adopt(process.toHandle());
     return process;
+  }
+
+  private static boolean givesWay(Path options) throws IOException {
+    return Files.isExecutable(SETSID)
+        && Files.isExecutable(NICE)
+        && Files.exists(options)
+        && Files.readAllLines(options, ISO_8859_1).contains(JvmOptions.GIVES_WAY);
   }
 
   /** Has it end with this JVM, unless that is detached. */

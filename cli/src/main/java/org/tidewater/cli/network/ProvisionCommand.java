@@ -212,7 +212,9 @@ public final class ProvisionCommand extends Subcommand {
       }
       for (ProcessPlan each : own) {
         double steps = traffic.stepsASecond(each.ledgers().getFirst());
-        options.put(each, cores == null ? jvm.unpacked(each, steps) : jvm.packed(each));
+        List<String> chosen = cores == null ? jvm.unpacked(each, steps) : jvm.packed(each);
+        boolean relays = each.ledgers().stream().anyMatch(traffic::hasChildren);
+        options.put(each, relays ? chosen : JvmOptions.givingWay(chosen));
       }
     }
     NetworkFolder folder = new NetworkFolder(directory);

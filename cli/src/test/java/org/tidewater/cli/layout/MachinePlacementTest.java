@@ -155,6 +155,19 @@ class MachinePlacementTest {
     }
   }
 
+  @Test
+  void aMachinesLedgersHaveTheirOtherReplicasOnManyMachines() {
+    Map<List<String>, Integer> pairs = new HashMap<>();
+    for (List<ProcessPlan> group : machines(FLEET).place().byOperator().values()) {
+      List<String> hosts = group.stream().map(ProcessPlan::machine).sorted().toList();
+      for (int one = 0; one < hosts.size(); one++) {
+        pairs.merge(List.of(hosts.get(one), hosts.get((one + 1) % hosts.size())), 1, Integer::sum);
+      }
+    }
+
+    assertThat(Collections.max(pairs.values())).isLessThanOrEqualTo(2);
+  }
+
   private static boolean leadsFirst(ProcessPlan process) {
     HostId first = new HostId(process.operator() + "-0");
     return process.replica() == ReplicaConfig.preferredLeader(first, 3);
