@@ -98,7 +98,8 @@ final class HostedReplica {
     return keeper == null
         ? null
         : new KeeperLine(
-            loop.outgoing().route(name(), self, name(), List.of(keeper.host())),
+            self,
+            sender -> loop.outgoing().route(name(), sender, name(), List.of(keeper.host())),
             keeper.sealer(),
             config.ledger().rules(),
             loop.ports().randomness().stream("keeper/" + name()),
@@ -176,6 +177,7 @@ final class HostedReplica {
   private void wakeFor(Envelope envelope) {
     switch (envelope.frame()) {
       case Frame.Peer(_, PeerMessage.Bookmarked _), Frame.Peer(_, PeerMessage.Holds _) -> {}
+      case Frame.Peer(_, PeerMessage.ForPeer _), Frame.Peer(_, PeerMessage.ForKeeper _) -> {}
       case LinkFrame.Messages work -> wakeForWork(work.messages().size());
       case Frame.Peer(_, PeerMessage.Digest report)
           when member.crossCheck().agreesWith(report) -> {}
@@ -279,6 +281,9 @@ final class HostedReplica {
       case PeerMessage.Raft _,
           PeerMessage.Check _,
           PeerMessage.OnDisk _,
+          PeerMessage.ForPeer _,
+          PeerMessage.Passed _,
+          PeerMessage.Errand _,
           PeerMessage.Cleared _,
           PeerMessage.Bookmarked _,
           PeerMessage.Recall _,
@@ -301,6 +306,12 @@ final class HostedReplica {
         Leadership leading = leadership();
         if (leading != null) {
           leading.work().receive(peer, batch, loop.nowMillis());
+        }
+      }
+      case PeerMessage.Report report -> {
+        Leadership leading = leadership();
+        if (leading != null) {
+          leading.receive(report, loop.nowMillis());
         }
       }
       case PeerMessage.Holding answer -> {

@@ -245,6 +245,9 @@ final class LeadersWork {
     pace.proposed(messages, full, nowMillis);
     raft.propose(body.finish());
     workIndex = raft.last().index();
+    if (ledger.config().role() != Role.INSTITUTION) {
+      raft.noteMessages(taken); // A fund's messages would show its institution's own business.
+    }
     if (timedIndex == 0 && taken > 0) {
       timedIndex = workIndex;
       timedMillis = nowMillis;

@@ -252,6 +252,10 @@ final class Leadership {
     cover.receive(reply, nowMillis);
   }
 
+  void receive(PeerMessage.Report report, long nowMillis) {
+    cover.receive(report, nowMillis);
+  }
+
   boolean vouchForClocks() {
     return neighbourClocks.overrule();
   }
@@ -435,7 +439,7 @@ final class Leadership {
       raft.assure();
     }
     if (cover.answersForItself()) {
-      referee.step(nowMillis);
+      due = Math.min(due, referee.step(nowMillis));
     }
     due = Math.min(due, work.gather(nowMillis));
     if (cover.start().isStarted()

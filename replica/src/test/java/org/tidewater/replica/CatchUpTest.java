@@ -1,5 +1,6 @@
 package org.tidewater.replica;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -26,6 +27,21 @@ class CatchUpTest {
       rig.assertAgreed(Rig.CSD);
     }
     assertThat(took.getMax()).isBetween(took.getMin() + 5_000, 18_000L);
+  }
+
+  @Test
+  void onABusyMachineTheyWaitLongerAndAReadAtOneDoesNotHurryIt() {
+    leader.busyPercent = 90;
+    LongSummaryStatistics took = new LongSummaryStatistics();
+    for (int round = 0; round < 8; round++) {
+      long before = copies();
+      cutOffUntilItNeedsACopy("round" + round + "-");
+      wiped.replica().readFresh(Set.of(), books -> books.nowMillis(), _ -> {});
+
+      took.accept(rig.runUntil(() -> copies() > before));
+      rig.assertAgreed(Rig.CSD);
+    }
+    assertThat(took.getMax()).isBetween(18_000L, 31_000L);
   }
 
   @Test

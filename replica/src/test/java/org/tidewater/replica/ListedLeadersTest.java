@@ -84,6 +84,53 @@ class ListedLeadersTest {
   }
 
   @Test
+  void aWorkingLeaderSitsOutASpellOfStolenTimeButNotALastingOne() {
+    workFor(4_000, north, 0);
+    north.stolenPercent = 25;
+    workFor(30_000, north, 0);
+    north.stolenPercent = 40;
+    workFor(5_000, north, 0);
+    north.stolenPercent = 0;
+    workFor(1_000, north, 0);
+
+    north.stolenPercent = 40;
+    workFor(26_000, south, 1);
+  }
+
+  @Test
+  void aWorkingLeaderGoesBackOnlyToAMachineWithMoreRoom() {
+    north.stolenPercent = 40;
+    assertLeadsAfter(5_000, south, 1);
+    north.stolenPercent = 0;
+    north.busyPercent = 50;
+    south.busyPercent = 60;
+    workFor(70_000, south, 0);
+
+    south.busyPercent = 70;
+    workFor(70_000, north, 1);
+  }
+
+  @Test
+  void aWorkingLedgerWithChildrenLeavesACrowdedMachineOnlyForANearOne() {
+    workFor(4_000, north, 0);
+    north.busyPercent = 88;
+    south.busyPercent = 80;
+    workFor(30_000, north, 0);
+
+    south.busyPercent = 60;
+    workFor(30_000, south, 1);
+  }
+
+  private void workFor(long millis, Machine leader, int elections) {
+    int term = far.status().term();
+    for (long end = rig.nowMillis + millis; rig.nowMillis < end; rig.run(100)) {
+      rig.submit(far, Orders.open("a"));
+    }
+    assertThat(leader.status().isLeader()).isTrue();
+    assertThat(far.status().term()).isEqualTo(term + elections);
+  }
+
+  @Test
   void anOperatorsChoiceStandsForTenMinutes() {
     north.replica().handOver(0);
 

@@ -73,6 +73,11 @@ public record ReplicaConfig(
     return ledger.name();
   }
 
+  /** Whether it is a root, or was founded with children. */
+  public boolean relays() {
+    return ledger.otherRoot() != null || !ledger.neighbours().stream().allMatch(ledger::trusts);
+  }
+
   /**
    * The replica that stands for election first. This spreads leaders over hosts, but ledgers that
    * share all their hosts lead together, so that one packet and one sync there commit for them all.

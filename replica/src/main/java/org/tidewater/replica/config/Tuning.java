@@ -13,6 +13,9 @@ package org.tidewater.replica.config;
 public record Tuning(int segmentBytes, long logBytes, int retainedEntries, int backlogRequests) {
   public static final Tuning DEFAULT = new Tuning(8 << 20, 128L << 20, 8192, 20_000);
 
+  /** By default that is 32,768 messages, or about 2 MB of a log. */
+  private static final int LOG_BYTES_A_BULK_MESSAGE = 4_096;
+
   public Tuning {
     if (segmentBytes < 1024 || logBytes < segmentBytes) {
       throw new IllegalArgumentException("segmentBytes is from 1024 to logBytes");
@@ -23,5 +26,10 @@ public record Tuning(int segmentBytes, long logBytes, int retainedEntries, int b
     if (backlogRequests < 1) {
       throw new IllegalArgumentException("backlogRequests is at least 1");
     }
+  }
+
+  /** From so many neighbours' messages a second, a leader has a follower pass its log on. */
+  public long bulkMessages() {
+    return logBytes / LOG_BYTES_A_BULK_MESSAGE;
   }
 }

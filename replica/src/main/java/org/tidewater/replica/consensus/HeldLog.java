@@ -77,6 +77,16 @@ public final class HeldLog {
     return log.after(index, mostBytes);
   }
 
+  /**
+   * What a leader's log has between two of its positions, or null unless this one is sure to have
+   * the same. Two logs that have the same entry agree up to it.
+   */
+  public @Nullable EntryRun between(Position previous, Position last) {
+    return previous.index() <= last.index() && continuesFrom(previous) && holds(last)
+        ? log.between(previous.index(), last.index())
+        : null;
+  }
+
   public long bytesBetween(long after, long through) {
     return log.bytesBetween(after, through);
   }

@@ -7,10 +7,16 @@ import org.tidewater.replica.wire.PeerMessage;
 final class Progress {
   static final long NEVER = Long.MAX_VALUE;
 
+  private static final int SPAN_MILLIS = 500;
+
   final int peer;
   final RoundTrip roundTrip = new RoundTrip();
+  final Passage passage = new Passage();
   long quickestMillis = NEVER;
   long lastTripMillis = NEVER;
+  private long spanEndMillis;
+  private long quickestInSpanMillis = NEVER;
+  private long quickestBeforeMillis = NEVER;
 
   /** Its disk holds the leader's log up to here. */
   long match;
@@ -96,9 +102,20 @@ final class Progress {
     lastTripMillis = nowMillis - echo.sentMillis();
     roundTrip.note(lastTripMillis);
     quickestMillis = Math.min(quickestMillis, lastTripMillis);
+    if (nowMillis >= spanEndMillis) {
+      spanEndMillis = nowMillis + SPAN_MILLIS;
+      quickestBeforeMillis = quickestInSpanMillis;
+      quickestInSpanMillis = NEVER;
+    }
+    quickestInSpanMillis = Math.min(quickestInSpanMillis, lastTripMillis);
     confirmedRound = Math.max(confirmedRound, echo.round());
     heardMillis = nowMillis;
     askedMillis = echo.sentMillis() >= lastAskedMillis ? NEVER : nowMillis;
+  }
+
+  /** Its quickest round trip in about the last second of answers. */
+  long latelyQuickestMillis() {
+    return Math.min(quickestInSpanMillis, quickestBeforeMillis);
   }
 
   void clockRead(long itsMillis, long nowMillis) {

@@ -12,6 +12,8 @@ import org.tidewater.replica.wire.PeerSender;
  *
  * @param self this replica's number among {@code size}
  * @param leaders the replicas that should lead, best first, or none if any may
+ * @param relays whether other ledgers' trades pass through this one
+ * @param bulkMessages from so many neighbours' messages a second, a leader sends its log only once
  * @param sharesHost whether other ledgers have replicas on its host
  */
 public record RaftContext(
@@ -19,8 +21,10 @@ public record RaftContext(
     int self,
     int size,
     List<Integer> leaders,
+    boolean relays,
     int retainedEntries,
     long retainedBytes,
+    long bulkMessages,
     boolean sharesHost,
     SteadyClock clock,
     Stalls stalls,

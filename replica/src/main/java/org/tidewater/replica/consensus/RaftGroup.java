@@ -226,6 +226,7 @@ public final class RaftGroup {
     if (leading != null) {
       leading.follower(peer).forgetAnswers();
       leading.follower(peer).coldUntilMillis = now() + COLD_MILLIS;
+      leading.follower(peer).copyFromMillis = 0;
       leading.follower(peer).probeFrom(Math.min(itsLastIndex, log.lastIndex()) + 1);
       attend(peer);
     }
@@ -262,6 +263,21 @@ public final class RaftGroup {
   public void propose(byte[] body) {
     Objects.requireNonNull(leading);
     held.append(new EntryRun(log.last(), List.of(new Entry(term(), log.lastIndex() + 1, body))));
+  }
+
+  /** Hears that this leader has proposed so many neighbours' messages. */
+  public void noteMessages(long count) {
+    Objects.requireNonNull(leading).noteMessages(count, now());
+  }
+
+  /** The follower that should pass this leader's log on to the keeper, or {@link Vote#NOBODY}. */
+  public int carrier(long nowMillis) {
+    return leading == null ? Vote.NOBODY : leading.carriers(nowMillis).ofKeeper(nowMillis);
+  }
+
+  /** The same for a base. */
+  public int baseCarrier(long nowMillis) {
+    return leading == null ? Vote.NOBODY : leading.carriers(nowMillis).ofBase(nowMillis);
   }
 
   Successors successors() {

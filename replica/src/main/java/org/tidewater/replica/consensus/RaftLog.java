@@ -62,6 +62,15 @@ final class RaftLog {
     return new EntryRun(position(index), entries);
   }
 
+  /** The entries after one index and up to another. */
+  EntryRun between(long after, long through) {
+    List<Entry> entries = new ArrayList<>();
+    for (long index = after + 1; index <= through; index++) {
+      entries.add(entry(index));
+    }
+    return new EntryRun(position(after), entries);
+  }
+
   /** Adds an entry in place of any with the same or a later index. */
   void add(Entry entry) {
     while (lastIndex() >= entry.index()) {

@@ -1,5 +1,6 @@
 package org.tidewater.replica.consensus;
 
+import org.tidewater.replica.log.Vote;
 import static org.tidewater.replica.consensus.Progress.NEVER;
 
 import java.util.ArrayDeque;
@@ -47,8 +48,11 @@ final class Replication {
   /** No entries are kept for a follower that has been silent for longer. */
   private static final int ABSENT_MILLIS = 20_000;
 
-  /** When a site comes back, its replicas' copies all at once would stall every leader's host. */
+  /** When a site comes back, its replicas' copies all at once would stall every leader's host. A busy one spreads them further. */
   private static final int COPY_SPREAD_MILLIS = 15_000;
+
+  /** When commits have lacked a majority for this long, a follower that needs a copy takes it. */
+  private static final int COPY_NEEDED_MILLIS = 400;
 
   /** A follower that has owed an answer for this long cannot be counted on. */
   private static final int UNHEARD_MILLIS = 1_000;
@@ -69,6 +73,7 @@ final class Replication {
   /** In the order in which they are preferred. */
   private final List<Progress> followers;
 
+  private final Carriers carriers;
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
   private long committed;
 
@@ -99,6 +104,21 @@ final class Replication {
                 new Progress((context.self() + n) % context.size(), log.lastIndex() + 1, nowMillis))
             .toList();
     followers.stream().skip(context.majority() - 1).forEach(follower -> follower.spare = true);
+    carriers = new Carriers(context, log, followers);
+  }
+
+  /** They can pass on only what they have been sent, so that leaves first. */
+  Carriers carriers(long nowMillis) {
+    for (int i = 0; i < followers.size() && carriers.areWanted(nowMillis); i++) {
+      if (!followers.get(i).spare && hasEntriesFor(followers.get(i))) {
+        var _ = update(followers.get(i), nowMillis);
+      }
+    }
+    return carriers;
+  }
+
+  void noteMessages(long count, long nowMillis) {
+    carriers.noteMessages(count, nowMillis);
   }
 
   List<Progress> followers() {
@@ -157,7 +177,6 @@ final class Replication {
   /** For a while this follower gets everything at once. */
   void attend(int peer, long nowMillis) {
     follower(peer).attendedUntilMillis = nowMillis + ATTEND_MILLIS;
-    follower(peer).copyFromMillis = 0;
   }
 
   /** The followers whose disks hold this entry. */
@@ -208,11 +227,17 @@ final class Replication {
   void receive(int peer, PeerMessage.Mismatch reply, long nowMillis) {
     Progress follower = follower(peer);
     if (isCutOff(follower, nowMillis)) {
-      follower.copyFromMillis = nowMillis + context.random().nextInt(COPY_SPREAD_MILLIS);
+      follower.copyFromMillis = nowMillis + context.random().nextInt(copySpreadMillis());
     }
     follower.answered(reply.echo(), nowMillis);
     follower.refused(reply);
     count();
+  }
+
+  /** Ledgers with children go first, since every trade waits for them many times. */
+  private int copySpreadMillis() {
+    int busyPercent = context.clock().busyPercent();
+    return COPY_SPREAD_MILLIS + busyPercent * COPY_SPREAD_MILLIS / (context.relays() ? 100 : 20);
   }
 
   void synced(long index) {
@@ -313,8 +338,12 @@ final class Replication {
       followers.forEach(follower -> follower.dueMillis = 0);
     }
     long due = NEVER;
+    var _ = carriers(nowMillis);
     for (Progress follower : followers) {
       due = Math.min(due, update(follower, nowMillis));
+      if (follower.passage.isPending(follower.match)) {
+        due = Math.min(due, carriers.dueMillis(follower, follower(follower.passage.carrier())));
+      }
     }
     return Math.min(
         due, stranded ? strandedSinceMillis + RESIGN_MILLIS : strandsAtMillis(nowMillis));
@@ -344,6 +373,7 @@ final class Replication {
   }
 
   private long update(Progress follower, long nowMillis) {
+    carriers.review(follower, nowMillis);
     boolean attended = nowMillis < follower.attendedUntilMillis;
     if (hasEntriesFor(follower) || (follower.sentRound < round && !confirmations.isEmpty())) {
       long heldUntilMillis = attended ? nowMillis : heldUntilMillis(follower, nowMillis);
@@ -422,39 +452,53 @@ final class Replication {
             (int) (follower.dueMillis - nowMillis),
             patienceMillis(follower, nowMillis),
             isStranded());
-    context
-        .peers()
-        .send(
-            follower.peer,
-            new PeerMessage.Append(
-                term,
-                run,
-                trimmed ? run.previous().index() : committed,
-                log.start().index(),
-                new PeerMessage.Echo(round, nowMillis),
-                pulse,
-                new PeerMessage.Briefing(
-                    agreed,
-                    follower.earliestMillis(nowMillis),
-                    clock.neighbourMillis(),
-                    assured,
-                    open,
-                    !follower.toldOutOfTouch),
-                wantsReply,
-                trimmed && mayCopy(follower, nowMillis)));
+    boolean passes =
+        follower.passage.carrier() != Vote.NOBODY
+            && !follower.probing
+            && (bearsEntries || follower.passage.isPending(follower.match));
+    PeerMessage.Append append =
+        new PeerMessage.Append(
+            term,
+            passes ? EntryRun.emptyAfter(run.previous()) : run,
+            trimmed ? run.previous().index() : committed,
+            log.start().index(),
+            new PeerMessage.Echo(round, nowMillis),
+            pulse,
+            new PeerMessage.Briefing(
+                agreed,
+                follower.earliestMillis(nowMillis),
+                clock.neighbourMillis(),
+                assured,
+                open,
+                !follower.toldOutOfTouch),
+            wantsReply,
+            trimmed && mayCopy(follower, nowMillis));
+    if (passes) {
+      follower.passage.passed(run.last().index());
+      context
+          .peers()
+          .send(
+              follower.passage.carrier(),
+              new PeerMessage.ForPeer(follower.peer, 0, run.last(), append));
+    } else {
+      context.peers().send(follower.peer, append);
+    }
   }
 
   /**
-   * Whether to tell a follower that it needs a copy. One that was cut off waits its turn, unless a
-   * client there or a commit is waiting for it. One that restarted does not.
+   * Whether to tell a follower that it needs a copy. One that was cut off waits its turn, unless
+   * commits have no majority without it. One that restarted does not.
    */
   private boolean mayCopy(Progress follower, long nowMillis) {
+    long sinceMillis = nowMillis - COPY_NEEDED_MILLIS;
     return (nowMillis >= follower.copyFromMillis && !isCutOff(follower, nowMillis))
-        || waitingSinceMillis <= nowMillis - HEARTBEAT_MILLIS;
+        || (waitingSinceMillis <= sinceMillis
+            && reachedByMajority(other -> other.probing ? Long.MIN_VALUE : other.heardMillis)
+                <= sinceMillis);
   }
 
   private static boolean isCutOff(Progress follower, long nowMillis) {
-    return isAbsent(follower, nowMillis) && nowMillis >= follower.attendedUntilMillis;
+    return isAbsent(follower, nowMillis) && nowMillis >= follower.coldUntilMillis;
   }
 
   /** On common beats, one wake and one sync at a host serve all the ledgers led from here. */

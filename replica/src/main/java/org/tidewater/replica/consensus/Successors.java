@@ -15,6 +15,9 @@ import org.tidewater.replica.wire.PeerMessage;
  * whose machine is robbed or full, or whose site is distant still sends heartbeats, so nobody would
  * depose it, yet every commit waits for it. Nothing here bears on safety. See
  * journal/three-sites.md.
+ *
+ * <p>A handover stalls every route through the ledger, and its successor's code is cold. So a ledger
+ * that is <em>working</em> moves only for a clear and lasting gain. One at rest goes by its list.
  */
 final class Successors {
   /** A live follower answers more often than this. */
@@ -22,6 +25,11 @@ final class Successors {
 
   /** About one rented machine in ten loses this much at a time, and mostly for minutes. */
   private static final int ROBBED_PERCENT = 20;
+
+  private static final int BADLY_ROBBED_PERCENT = 30;
+
+  /** Stolen time is read every 5 s, and one bad reading is not enough. */
+  private static final int ROBBED_MILLIS = 6_000;
 
   /** A machine that was robbed takes its leaders back once it loses less than this. */
   private static final int SOUND_PERCENT = 15;
@@ -34,17 +42,31 @@ final class Successors {
   private static final int CROWDED_PERCENT = 85;
   private static final int ROOMY_PERCENT = 75;
 
+  /** A working ledger goes back to a listed machine only if that has this much more room. */
+  private static final int GAIN_PERCENT = 15;
+
+  /** A ledger is working if it has logged so many entries within this time. */
+  private static final int WORKING_ENTRIES = 16;
+
+  private static final int WORKING_MILLIS = 3_000;
+
   /** No more than this are in flight to a follower that keeps up. */
   private static final int LEVEL_ENTRIES = 32;
 
   /** Longer than a spike. The leaders on a full machine leave one by one, until it has room. */
   private static final int SHED_MILLIS = 2_000;
 
+  /** Even a spare reports within this time. */
+  private static final int LOOK_MILLIS = 1_200;
+
   /** For an election's winner in a distant site, whose near follower was there all along. */
   private static final int CORRECT_MILLIS = 1_000;
 
   /** A replica that has come back may still be applying, or fetching its history. */
   private static final int RETURN_MILLIS = 15_000;
+
+  /** Many routes pass a ledger with children, so the leaves on its machine go first. */
+  private static final int RELAYS_PATIENCE = 3;
 
   /** Each leader takes up to this many times those waits, so that few hand over at once. */
   private static final int MOST_STAGGER = 4;
@@ -79,7 +101,13 @@ final class Successors {
   private long electedMillis;
   private long staysUntilMillis;
   private long fullSinceMillis = NEVER;
+  private long robbedSinceMillis = NEVER;
   private double stagger = 1;
+
+  // The log had reached that index at that time.
+  private long markIndex;
+  private long markMillis;
+  private long workingUntilMillis;
 
   Successors(RaftContext context, Soundings soundings) {
     this.context = context;
@@ -99,6 +127,9 @@ final class Successors {
     electedMillis = nowMillis;
     staysUntilMillis = term == operatorsTerm ? nowMillis + OPERATORS_CHOICE_MILLIS : 0;
     fullSinceMillis = NEVER;
+    robbedSinceMillis = NEVER;
+    markIndex = 0;
+    markMillis = Long.MIN_VALUE;
     candidates.forEach(each -> each.steadyMillis = NEVER);
     if (isPlanned()) {
       stagger = context.random().nextDouble(1, MOST_STAGGER);
@@ -126,6 +157,11 @@ final class Successors {
     it.quickDisk = reply.quickDisk();
     it.stolenPercent = reply.stolenPercent();
     it.busyPercent = reply.busyPercent();
+    if (lastIndex - markIndex >= WORKING_ENTRIES) {
+      workingUntilMillis = markMillis >= nowMillis - WORKING_MILLIS ? nowMillis + WORKING_MILLIS : 0;
+      markIndex = lastIndex;
+      markMillis = nowMillis;
+    }
   }
 
   /** Whether it is following, and would have no cause to hand over in its turn. */
@@ -145,19 +181,41 @@ final class Successors {
           ? best(withQuickDisks(nowMillis), comparingLong(each -> -each.heardMillis))
           : Vote.NOBODY;
     }
-    fullSinceMillis = busyPercent() < FULL_PERCENT ? NEVER : Math.min(fullSinceMillis, nowMillis);
-    if (hasLasted(fullSinceMillis, SHED_MILLIS, nowMillis)) {
-      return best(
-          withQuickDisks(nowMillis)
-              .filter(each -> each.busyPercent < ROOMY_PERCENT)
-              .filter(each -> each.stolenPercent < ROBBED_PERCENT),
-          comparingInt(each -> each.busyPercent));
+    boolean working = isPlanned() && nowMillis < workingUntilMillis;
+    int fullPercent = working ? CROWDED_PERCENT : FULL_PERCENT;
+    fullSinceMillis = busyPercent() < fullPercent ? NEVER : Math.min(fullSinceMillis, nowMillis);
+    boolean staysNear = working && context.relays();
+    int shedMillis = (staysNear ? RELAYS_PATIENCE : 1) * SHED_MILLIS;
+    if (hasLasted(fullSinceMillis, shedMillis, nowMillis)) {
+      int roomier = roomier(staysNear, nowMillis);
+      if (roomier != Vote.NOBODY) {
+        return roomier;
+      }
+      if (working && hasLasted(fullSinceMillis, shedMillis, nowMillis - LOOK_MILLIS)) {
+        fullSinceMillis = NEVER; // Or all the leaders here would leave at a follower's first lull.
+      }
     }
     int stolen = context.clock().stolenPercent();
-    int lessRobbed = stolen < ROBBED_PERCENT ? Vote.NOBODY : lessRobbedThan(stolen, nowMillis);
+    boolean robbed = stolen >= (working ? BADLY_ROBBED_PERCENT : ROBBED_PERCENT);
+    robbedSinceMillis = robbed ? Math.min(robbedSinceMillis, nowMillis) : NEVER;
+    int lessRobbed =
+        hasLasted(robbedSinceMillis, working ? ROBBED_MILLIS : 0, nowMillis)
+            ? lessRobbedThan(stolen, nowMillis)
+            : Vote.NOBODY;
     return lessRobbed != Vote.NOBODY || rank(context.self()) == 0 || nowMillis < staysUntilMillis
         ? lessRobbed
-        : earlierInTheList(nowMillis);
+        : earlierInTheList(working, nowMillis);
+  }
+
+  private int roomier(boolean listedOnly, long nowMillis) {
+    return best(
+        withQuickDisks(nowMillis)
+            .filter(each -> !listedOnly || isListed(each.replica))
+            .filter(each -> each.busyPercent < ROOMY_PERCENT)
+            .filter(each -> each.busyPercent + GAIN_PERCENT <= busyPercent())
+            .filter(each -> each.stolenPercent < ROBBED_PERCENT)
+            .filter(each -> each.steadyMillis != NEVER),
+        comparingInt(each -> each.busyPercent));
   }
 
   /** Only one that is listed, since a distant site costs more than stolen time does. */
@@ -170,14 +228,15 @@ final class Successors {
         comparingInt(each -> each.stolenPercent));
   }
 
-  private int earlierInTheList(long nowMillis) {
-    boolean strayed = !wasInvited && !isListed(context.self());
+  private int earlierInTheList(boolean working, long nowMillis) {
+    // After a site's loss the distant one should lead some leaves, so they are in no hurry.
+    boolean strayed = !wasInvited && !isListed(context.self()) && context.relays();
     for (int place = 0; place < rank(context.self()); place++) {
       Candidate it = candidates.get(context.leaders().get(place));
       boolean corrects = strayed && it.steadyMillis <= electedMillis + CORRECT_MILLIS;
       int waitMillis = corrects ? CORRECT_MILLIS : RETURN_MILLIS;
       if (hasLasted(it.steadyMillis, waitMillis, nowMillis) && isFresh(it, nowMillis)) {
-        if (it.busyPercent < CROWDED_PERCENT) {
+        if (it.busyPercent < (working ? worthMovingBelowPercent() : CROWDED_PERCENT)) {
           return it.replica;
         }
         if (!corrects) {
@@ -188,11 +247,19 @@ final class Successors {
     return Vote.NOBODY;
   }
 
+  private int worthMovingBelowPercent() {
+    if (isListed(context.self())) {
+      return Math.min(ROOMY_PERCENT, busyPercent() - GAIN_PERCENT + 1);
+    }
+    return context.relays() ? Integer.MAX_VALUE : ROOMY_PERCENT;
+  }
+
   /** Each attempt stops the log, so a follower that does not take the lead must earn another. */
   void tried(int follower) {
     candidates.get(follower).steadyMillis = NEVER;
     soundings.forget();
     fullSinceMillis = NEVER;
+    robbedSinceMillis = NEVER;
   }
 
   private boolean hasLasted(long sinceMillis, int leastMillis, long nowMillis) {

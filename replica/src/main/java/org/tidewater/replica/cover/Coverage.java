@@ -1,5 +1,6 @@
 package org.tidewater.replica.cover;
 
+import org.tidewater.replica.wire.PeerMessage;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.LongUnaryOperator;
@@ -199,6 +200,13 @@ public final class Coverage {
       feed.receive(reply, nowMillis);
     } else if (lastLook != null) {
       lastLook.receive(reply);
+    }
+  }
+
+  public void receive(PeerMessage.Report report, long nowMillis) {
+    Feed feed = runs.feed();
+    if (feed != null) {
+      feed.receive(report, nowMillis);
     }
   }
 

@@ -19,6 +19,12 @@ public final class Referee {
   /** The child asks again well within this time. */
   private static final int ANSWER_MILLIS = 2_000;
 
+  /**
+   * A bank may have a hundred uncovered children. An entry for each swap would use up the entries
+   * that may be in flight, and its work would wait. So while one is, the next waits for this beat.
+   */
+  private static final int BEAT_MILLIS = 16;
+
   private static final class Question {
     final LinkEnd end;
     final int replica;
@@ -47,6 +53,8 @@ public final class Referee {
   private final Map<LedgerName, Question> questions = new LinkedHashMap<>();
 
   private long steppedMillis;
+  private long lastIndex;
+  private long beatMillis;
 
   public Referee(
       GroupMember member, Barriers barriers, ToLongFunction<List<Protecting.Swap>> proposer) {
@@ -63,18 +71,23 @@ public final class Referee {
     }
   }
 
-  /** Only while the leader may speak on its links. */
-  public void step(long nowMillis) {
+  /** Only while the leader may speak on its links. Returns when more is due. */
+  public long step(long nowMillis) {
     steppedMillis = nowMillis;
-    if (!questions.isEmpty()) {
-      List<Question> due = new ArrayList<>();
-      questions.values().removeIf(question -> advance(question, due));
-      if (!due.isEmpty()) {
-        // Uncovered children share a beat, and an entry for each would crowd out the ledger's work.
-        long index = proposer.applyAsLong(due.stream().map(Question::entry).toList());
-        due.forEach(question -> question.index = index);
-      }
+    if (questions.isEmpty()) {
+      return Long.MAX_VALUE;
     }
+    List<Question> due = new ArrayList<>();
+    questions.values().removeIf(question -> advance(question, due));
+    if (due.isEmpty()) {
+      return Long.MAX_VALUE;
+    } else if (member.appliedIndex() < lastIndex && nowMillis < beatMillis) {
+      return beatMillis;
+    }
+    beatMillis = nowMillis + BEAT_MILLIS - Math.floorMod(nowMillis, BEAT_MILLIS);
+    lastIndex = proposer.applyAsLong(due.stream().map(Question::entry).toList());
+    due.forEach(question -> question.index = lastIndex);
+    return Long.MAX_VALUE;
   }
 
   /** Returns whether it is dealt with. */

@@ -1,5 +1,7 @@
 package org.tidewater.replica.keeper;
 
+import java.util.Objects;
+import java.util.LinkedHashMap;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,11 +37,21 @@ public final class Keeper {
   /** A disk that takes longer than this makes the keeper silent, so that its ledgers go on. */
   private static final int SYNC_MILLIS = 500;
 
+  /** The replicas of the ledgers that are kept here. */
+  public interface Replicas {
+    boolean includes(HostId host, LedgerName ledger);
+
+    /** Null if it is not known. Whoever passed on that replica's append then gets the answer. */
+    default @Nullable HostId hostOf(LedgerName ledger, int replica) {
+      return null;
+    }
+  }
+
   private final Clock clock;
   private final Network network;
   private final Vault vault;
   private final Observer observer;
-  private final BiPredicate<HostId, LedgerName> isMember;
+  private final Replicas replicas;
   private final NavigableMap<LedgerName, Runs> ledgers = new TreeMap<>();
 
   /** For each ledger, since when each answer has been waiting for the disk. */
@@ -50,18 +62,17 @@ public final class Keeper {
   private @Nullable LedgerName patrolled;
   private long patrolMillis;
 
-  /** {@code isMember} says whether a host has a replica of a ledger that is kept here. */
   public Keeper(
       Clock clock,
       Network network,
       Vault vault,
       Observer observer,
-      BiPredicate<HostId, LedgerName> isMember) {
+      Replicas replicas) {
     this.clock = clock;
     this.network = network;
     this.vault = vault;
     this.observer = observer;
-    this.isMember = isMember;
+    this.replicas = replicas;
   }
 
   /** Takes a packet, which may hold any bytes. The caller has authenticated {@code from}. */
@@ -69,27 +80,36 @@ public final class Keeper {
     if (stopped) {
       return;
     }
-    List<Envelope> replies = new ArrayList<>();
+    Map<HostId, List<Envelope>> replies = new LinkedHashMap<>(2);
     try {
       for (Envelope envelope : decode(from, packet)) {
         LedgerName ledger = envelope.to();
         if (envelope.frame() instanceof KeeperFrame.Request request
-            && isMember.test(from, ledger)) {
+            && replicas.includes(from, ledger)) {
           KeeperFrame.Reply reply = runsOf(ledger).answer(request);
           if (reply instanceof KeeperFrame.Found) {
             send(from, List.of(new Envelope(ledger, ledger, 0, reply))); // It may fill a packet.
           } else if (reply != null) {
-            replies.add(new Envelope(ledger, ledger, 0, reply));
+            replies
+                .computeIfAbsent(askerOf(envelope, from), _ -> new ArrayList<>())
+                .add(new Envelope(ledger, ledger, 0, reply));
           }
         } else {
           refuse(from, "it has no replica of " + ledger + " that is kept here");
         }
       }
-      answer(from, replies);
+      replies.forEach(this::answer);
       patrolIfDue();
     } catch (IOException | RuntimeException e) {
       halt(e);
     }
+  }
+
+  private HostId askerOf(Envelope envelope, HostId sender) {
+    int leader = envelope.replica() - KeeperFrame.Append.FOR_LEADER;
+    return leader < 0 || !(envelope.frame() instanceof KeeperFrame.Append)
+        ? sender
+        : Objects.requireNonNullElse(replicas.hostOf(envelope.to(), leader), sender);
   }
 
   private void answer(HostId to, List<Envelope> replies) {

@@ -21,7 +21,7 @@ import org.tidewater.replica.wire.KeeperFrame;
 import org.tidewater.replica.wire.KeptRun;
 
 /** Sends one base, a part at a time, so that no entry waits behind more than one. */
-final class BaseUpload {
+final class BaseUpload implements BaseSource {
   private static final int RETRY_MILLIS = 300;
 
   private final KeeperLine line;
@@ -46,17 +46,14 @@ final class BaseUpload {
 
   private int chunksStored;
   private long dueMillis;
+  private int unanswered;
   private boolean failed;
   private boolean inQuota = true;
 
-  BaseUpload(
-      KeeperLine line,
-      ReplicaStore store,
-      CoverTag run,
-      int term,
-      LedgerImage image,
-      @Nullable BaseContents last,
-      Runnable wake) {
+  /** Of the books as they now stand. */
+  BaseUpload(KeeperLine line, Books books, CoverTag run, int term, @Nullable BaseContents last) {
+    ReplicaStore store = books.store();
+    LedgerImage image = books.freeze();
     this.line = line;
     line.bases().take();
     this.shelf = store.shelf();
@@ -82,7 +79,7 @@ final class BaseUpload {
         image.state()::chunks,
         encoded -> {
           chunks = encoded;
-          wake.run();
+          books.wake();
         });
   }
 
@@ -98,17 +95,15 @@ final class BaseUpload {
         needed.series(), Math.clamp(sentEnd, needed.first(), needed.end()), needed.end());
   }
 
-  /** Returns the base, once the keeper has made it the run's. */
-  @Nullable BaseContents receive(KeeperFrame.Stored stored) {
-    if (stored.bundle() == stateId && stored.based()) {
-      return contents();
-    } else if (stored.bundle() == stateId && stored.parts() != chunksStored) {
+  @Override
+  public void receive(KeeperFrame.Stored stored) {
+    unanswered = 0;
+    if (stored.bundle() == stateId && stored.parts() != chunksStored) {
       chunksStored = stored.parts();
       dueMillis = 0;
     } else if (firstParts.containsKey(stored.bundle())) {
       notePages(stored.bundle(), firstParts.get(stored.bundle()) + stored.parts());
     }
-    return null;
   }
 
   /** The keeper may have swept pages that it once had, even those of an earlier bundle. */
@@ -125,28 +120,40 @@ final class BaseUpload {
     return part >= 0 && part < pageParts.size() && pageParts.get(part).bundle() == bundle;
   }
 
-  /**
-   * Returns when more is due.
-   *
-   * @param soundIndex how far a majority has had the same books, and the keeper calls committed
-   */
-  long step(long soundIndex, long nowMillis) {
-    if (chunks.isEmpty() || nowMillis < dueMillis) {
-      return chunks.isEmpty() ? Long.MAX_VALUE : dueMillis;
-    }
-    if (pagePartsStored < pageParts.size()) {
-      sendPages(pageParts.get(pagePartsStored));
-    } else if (chunksStored < chunks.size()) {
-      put(stateId, chunksStored, chunks.get(chunksStored));
-    } else {
+  @Override
+  public long step(long nowMillis) {
+    if (isStored()) {
       leaveQuota();
-      if (soundIndex < position.index()) {
-        return Long.MAX_VALUE;
-      }
-      line.send(new KeeperFrame.Rebase(run, term, line.seal(position, contents())));
     }
-    dueMillis = nowMillis + RETRY_MILLIS;
+    if (chunks.isEmpty() || isStored()) {
+      return Long.MAX_VALUE;
+    }
+    if (nowMillis >= dueMillis) {
+      dueMillis = nowMillis + RETRY_MILLIS;
+      unanswered++;
+      if (pagePartsStored < pageParts.size()) {
+        sendPages(pageParts.get(pagePartsStored));
+      } else {
+        put(stateId, chunksStored, chunks.get(chunksStored));
+      }
+    }
     return dueMillis;
+  }
+
+  private boolean isStored() {
+    return !chunks.isEmpty()
+        && pagePartsStored >= pageParts.size()
+        && chunksStored >= chunks.size();
+  }
+
+  @Override
+  public @Nullable Stored stored() {
+    return isStored() ? new Stored(position, contents()) : null;
+  }
+
+  /** How many parts it has sent since the keeper last answered. */
+  int unanswered() {
+    return unanswered;
   }
 
   private void sendPages(BaseContents.PagePart part) {
@@ -174,12 +181,14 @@ final class BaseUpload {
     }
   }
 
-  void end() {
+  @Override
+  public void end() {
     leaveQuota();
     release.run();
   }
 
-  boolean hasFailed() {
+  @Override
+  public boolean hasFailed() {
     return failed;
   }
 

@@ -1,11 +1,13 @@
 package org.tidewater.replica.kept;
 
+import org.tidewater.replica.wire.PeerSender;
+import java.util.function.Consumer;
 import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.store.ReplicaStore;
 
-/** A leader's books, as a {@link Feed} needs them. */
+/** A replica's books, as a {@link Feed} or a {@link Porter} needs them. */
 public interface Books {
   RaftGroup raft();
 
@@ -14,7 +16,12 @@ public interface Books {
   /** The last entry whose books a majority has confirmed. */
   long confirmedIndex();
 
+  /** Tells {@code done} whether a majority had the books as they now stand, by that time. */
+  void confirm(long deadlineMillis, Consumer<Boolean> done);
+
   LedgerImage freeze();
+
+  PeerSender peers();
 
   ReplicaStore store();
 

@@ -1,5 +1,8 @@
 package org.tidewater.replica.kept;
 
+import org.tidewater.replica.wire.PeerMessage;
+import org.tidewater.replica.log.Vote;
+import org.tidewater.replica.consensus.Passage;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CoverTag;
@@ -29,11 +32,14 @@ public final class Feed {
   private static final int OPENING_PATIENCE_MILLIS = 10_000;
 
   private static final int MOST_LEEWAY_MILLIS = 500;
+
+  /** A keeper that is silent for so long, behind a carrier that answers, is sent to directly. */
+  private static final int PASSAGE_MILLIS = 50;
+
   private static final int RETRY_MILLIS = 60;
   private static final int SLOWEST_RETRY_MILLIS = 500;
   private static final int COMMIT_NEWS_MILLIS = 100;
   private static final int REST_MILLIS = 1_000;
-  private static final int BASE_RETRY_MILLIS = 2_000;
   private static final int APPEND_BYTES = 256 << 10;
   private static final int WINDOW_BYTES = 4 << 20;
 
@@ -66,6 +72,8 @@ public final class Feed {
   private final boolean mayBeOutdated;
   private final long nonce;
   private final Arrears arrears = new Arrears();
+  private final Passage passage = new Passage();
+  private final Bases bases;
   private Stage stage = Stage.SURVEYING;
   private @Nullable Obstacle obstacle;
   private KeeperFrame.@Nullable Holdings holdings;
@@ -102,11 +110,6 @@ public final class Feed {
   /** Where this host is slow too, giving the keeper up would only add to the work. */
   private int leewayMillis;
 
-  private @Nullable BaseContents base;
-  private @Nullable BaseUpload upload;
-  private long sinceBaseBytes;
-  private long baseNotBeforeMillis;
-
   private Feed(KeeperLine line, Books books, CoverTag run, boolean opens, boolean mayBeOutdated) {
     this.line = line;
     this.books = books;
@@ -116,6 +119,7 @@ public final class Feed {
     this.opens = opens;
     this.mayBeOutdated = mayBeOutdated;
     this.nonce = line.nonce();
+    this.bases = new Bases(line, books, run, term);
   }
 
   /** Goes on with the run that covers the ledger. */
@@ -142,17 +146,15 @@ public final class Feed {
           receive(kept, nowMillis);
         }
       }
-      case KeeperFrame.Stored stored -> {
-        BaseContents done = upload == null ? null : upload.receive(stored);
-        if (done != null) {
-          base = done;
-          line.adopted(null);
-          dropUpload();
-          sinceBaseBytes = 0;
-          baseNotBeforeMillis = nowMillis + BASE_RETRY_MILLIS;
-        }
-      }
+      case KeeperFrame.Stored stored -> bases.receive(stored, nowMillis);
       case KeeperFrame.Found _ -> {}
+    }
+  }
+
+  public void receive(PeerMessage.Report report, long nowMillis) {
+    switch (report) {
+      case PeerMessage.FromKeeper(KeeperFrame.Kept kept) -> receive((KeeperFrame.Reply) kept, nowMillis);
+      case PeerMessage.BaseNews news -> bases.receive(news, nowMillis);
     }
   }
 
@@ -177,9 +179,8 @@ public final class Feed {
 
   private void open(CoverTag after, boolean continues) {
     if (!continues) {
-      base = null;
+      bases.startFrom(null);
       startFrom(books.applied());
-      dropUpload();
     }
     Position start = raft.log().entriesAfter(sent, 0).previous();
     open = new KeeperFrame.Open(run, term, after, line.label(run), start, continues);
@@ -202,7 +203,7 @@ public final class Feed {
       return false;
     }
     try {
-      base = line.open(itsBase);
+      bases.startFrom(line.open(itsBase));
     } catch (MalformedException e) {
       return false;
     }
@@ -249,7 +250,7 @@ public final class Feed {
             Math.max(tripMillis, arrears.answered(held, answeredRound, leewayMillis, nowMillis));
         committed = Math.max(committed, kept.committed());
         named |= kept.named();
-        sinceBaseBytes = kept.sinceBaseBytes();
+        bases.noteSinceBase(kept.sinceBaseBytes());
         raft.holdAfter(committed);
       }
     }
@@ -292,7 +293,8 @@ public final class Feed {
         obstacle == Obstacle.KEEPER_SILENT
             ? dueMillis
             : Math.min(dueMillis, arrears.dueMillis(nowMillis));
-    return stage == Stage.FEEDING ? Math.min(due, stepBase(nowMillis)) : due;
+    long soundIndex = Math.min(committed, books.confirmedIndex());
+    return stage == Stage.FEEDING ? Math.min(due, bases.step(named, soundIndex, nowMillis)) : due;
   }
 
   private void judge(long nowMillis) {
@@ -349,11 +351,16 @@ public final class Feed {
 
   private void send(KeeperFrame.Request request, long nowMillis) {
     line.send(request);
+    noteSent(nowMillis);
+  }
+
+  private void noteSent(long nowMillis) {
     sentMillis = nowMillis;
     owedMillis = Math.min(owedMillis, nowMillis);
   }
 
   private void append(long nowMillis) {
+    reviewPassage(nowMillis);
     if (!raft.log().reachesBackTo(sent)) {
       stage = Stage.SHUT;
       return;
@@ -362,7 +369,7 @@ public final class Feed {
     while (sent < last && raft.log().bytesBetween(Math.max(held, committed), sent) < WINDOW_BYTES) {
       append(raft.log().entriesAfter(sent, APPEND_BYTES), nowMillis);
     }
-    boolean baseWaits = upload != null && toldCommitted < books.applied().index() && sent == last;
+    boolean baseWaits = bases.awaitsCommit() && toldCommitted < books.applied().index() && sent == last;
     if (round < wantedRound || nowMillis >= nextSendMillis() || baseWaits) {
       append(raft.log().entriesAfter(sent, 0), nowMillis);
     }
@@ -384,40 +391,32 @@ public final class Feed {
       datedRound = round + 1;
       datedMillis = nowMillis;
     }
-    send(
-        new KeeperFrame.Append(run, term, line.seal(entries), toldCommitted, names, ++round),
-        nowMillis);
+    EntryRun none = EntryRun.emptyAfter(entries.previous());
+    var head = new KeeperFrame.Append(run, term, none, toldCommitted, names, ++round);
+    if (passage.carrier() != Vote.NOBODY
+        && (!entries.entries().isEmpty() || passage.isPending(Math.max(held, committed)))) {
+      passage.passed(sent);
+      books.peers().send(passage.carrier(), new PeerMessage.ForKeeper(entries.last(), head));
+      noteSent(nowMillis);
+    } else {
+      send(head.with(line.seal(entries)), nowMillis);
+    }
   }
 
-  private long stepBase(long nowMillis) {
-    if (upload != null && upload.hasFailed()) {
-      dropUpload();
-      baseNotBeforeMillis = nowMillis + BASE_RETRY_MILLIS;
+  /** What a carrier may have lost is sent again, well before the keeper would be given up. */
+  private void reviewPassage(long nowMillis) {
+    boolean silent = neededMillis <= nowMillis - PASSAGE_MILLIS;
+    long from =
+        passage.review(raft.carrier(nowMillis), sent, Math.max(held, committed), silent, nowMillis);
+    if (from < sent) {
+      sent = from;
+      rewoundRound = round;
     }
-    if (upload == null && nowMillis >= baseNotBeforeMillis && needsBase()) {
-      if (!line.bases().hasRoom()) {
-        return nowMillis + RETRY_MILLIS;
-      }
-      upload = new BaseUpload(line, books.store(), run, term, books.freeze(), base, books::wake);
-    }
-    return upload == null
-        ? NEVER
-        : upload.step(Math.min(committed, books.confirmedIndex()), nowMillis);
-  }
-
-  /** Bases are then at most a third of what is sent, and a restore replays little. */
-  private boolean needsBase() {
-    return base == null
-        || line.isBaseEarlier()
-        || (named && sinceBaseBytes > Math.max(books.baseGapBytes(), 2 * base.stateBytes()));
   }
 
   /** Whoever drops a feed calls this, so that the pages of its base may leave the disk. */
   public void dropUpload() {
-    if (upload != null) {
-      upload.end();
-      upload = null;
-    }
+    bases.drop();
   }
 
   /** Returns a round that is answered only if the run is open after this call. */
@@ -446,7 +445,7 @@ public final class Feed {
   /** Whether a ledger that began to wait for this run would not wait long. */
   public boolean isLevel() {
     return stage == Stage.FEEDING
-        && base != null
+        && bases.hasBase()
         && obstacle == null
         && raft.last().index() - held <= LEVEL_ENTRIES;
   }

@@ -1,5 +1,8 @@
 package org.tidewater.replica.kept;
 
+import java.util.function.IntFunction;
+import java.util.Map;
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -46,6 +49,8 @@ public final class KeeperLine {
   private static final int TIME_FRESH_MILLIS = 3_000;
 
   private final Route route;
+  private final IntFunction<Route> routeAs;
+  private final Map<Integer, Route> forLeaders = new HashMap<>();
   private final Sealer sealer;
   private final Rules rules;
   private final RandomGenerator random;
@@ -55,10 +60,17 @@ public final class KeeperLine {
   private long timeOffsetMillis;
   private long timeFreshUntilMillis;
 
+  /** {@code routeAs} makes a route to the keeper on which frames give that sender's number. */
   public KeeperLine(
-      Route route, Sealer sealer, Rules rules, RandomGenerator random, BaseQuota bases) {
+      int self,
+      IntFunction<Route> routeAs,
+      Sealer sealer,
+      Rules rules,
+      RandomGenerator random,
+      BaseQuota bases) {
     this.bases = bases;
-    this.route = route;
+    this.route = routeAs.apply(self);
+    this.routeAs = routeAs;
     this.sealer = sealer;
     this.rules = rules;
     this.random = random;
@@ -66,6 +78,12 @@ public final class KeeperLine {
 
   void send(KeeperFrame.Request request) {
     route.send(0, request);
+  }
+
+  void passOn(int leader, KeeperFrame.Append append) {
+    forLeaders
+        .computeIfAbsent(KeeperFrame.Append.FOR_LEADER + leader, routeAs::apply)
+        .send(0, append);
   }
 
   BaseQuota bases() {

@@ -84,7 +84,7 @@ final class CatchUp {
   }
 
   void startFetch(int peer) {
-    if (copies.startFetch(peer)) {
+    if (copies.startFetch(peer, fitness.isLevel())) {
       fitness.on(Event.NEEDS_A_COPY);
     }
   }

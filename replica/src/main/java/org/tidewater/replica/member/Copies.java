@@ -78,18 +78,22 @@ final class Copies {
 
   private void finishIfWhole(@Nullable Copy copy) {
     if (copy != null) {
-      pages.fetchTheRestOf(copy.image().state().extents(), requireNonNull(fetch).peer());
+      CopyFetch done = requireNonNull(fetch);
+      pages.fetchTheRestOf(copy.image().state().extents(), done.peer(), done.isGentle());
       fetch = null;
       fetched.accept(copy);
     }
   }
 
   /** Returns whether it began: it does not while another is on its way, or from nobody. */
-  boolean startFetch(int peer) {
+  boolean startFetch(int peer, boolean gently) {
     if (fetch != null || peer == Vote.NOBODY || now() < restUntilMillis) {
       return false;
     }
     fetch = new CopyFetch(sessions, pages, peer, context.random().nextLong(), log.applied(), now());
+    if (gently) {
+      fetch.beGentle();
+    }
     observer.notice(context.ledger() + ": copying from replica " + peer);
     return true;
   }

@@ -1,5 +1,7 @@
 package org.tidewater.replica.member;
 
+import org.tidewater.replica.log.EntryRun;
+import org.tidewater.replica.kept.Porter;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
@@ -61,6 +63,7 @@ public final class GroupMember {
   private final Departure departure;
   private final Books books;
   private final @Nullable KeeperLine keeper;
+  private final @Nullable Porter porter;
   private final Admission admission;
   private final CatchUp catchUp;
   private final FitnessMachine fitness;
@@ -93,8 +96,10 @@ public final class GroupMember {
             self,
             size,
             config.leaders(),
+            config.relays(),
             retained,
             retainedBytes,
+            host.tuning().bulkMessages(),
             shared,
             clock,
             stalls,
@@ -107,8 +112,9 @@ public final class GroupMember {
     confirmation = new Confirmation(context, log, crossCheck, wake);
     childBookmarks = new HeldBookmarks(context, log);
     gate = new Gate(context, log, confirmation, keeper != null, config.bookmarks() != null, wake);
-    books =
-        new KeptBooks(log, confirmation, store, host.tuning().logBytes() / LOG_PER_BASE_GAP, wake);
+    long baseGapBytes = host.tuning().logBytes() / LOG_PER_BASE_GAP;
+    books = new KeptBooks(log, confirmation, store, this::send, baseGapBytes, wake);
+    porter = keeper == null ? null : new Porter(keeper, books);
     departure = new Departure(context, log, gate, host.arrival(), observer, wake);
     this.keeper = keeper;
     if (keeper != null) {
@@ -144,6 +150,14 @@ public final class GroupMember {
   public void receive(int peer, PeerMessage message) {
     switch (message) {
       case PeerMessage.Raft raft -> handle(peer, raft);
+      case PeerMessage.ForPeer pass when fitness.isRunning() -> passOn(peer, pass);
+      case PeerMessage.Passed(int leader, int token, PeerMessage.Append append) -> {
+        if (isPeer(leader) && admits(leader, new Frame.Peer(token, append))) {
+          handle(leader, append);
+        }
+      }
+      case PeerMessage.Errand errand when porter != null && fitness.isRunning() ->
+          porter.receive(peer, errand, now());
       case PeerMessage.Check check when fitness.isRunning() -> confirmation.receive(peer, check);
       case PeerMessage.OnDisk note when fitness.isRunning() -> confirmation.receive(peer, note);
       case PeerMessage.Bookmarked news when admission.rejoin().isVoting() ->
@@ -163,6 +177,17 @@ public final class GroupMember {
       case PeerMessage.Pages pages -> copies.receive(peer, pages);
       default -> {}
     }
+  }
+
+  private void passOn(int leader, PeerMessage.ForPeer pass) {
+    EntryRun run = raft().log().between(pass.head().run().previous(), pass.last());
+    if (run != null && isPeer(pass.peer())) {
+      send(pass.peer(), new PeerMessage.Passed(leader, pass.token(), pass.head().with(run)));
+    }
+  }
+
+  private boolean isPeer(int replica) {
+    return replica < context.size() && replica != context.self();
   }
 
   private void handle(int peer, PeerMessage.Raft message) {
@@ -205,6 +230,9 @@ public final class GroupMember {
         Optional.ofNullable(holdings.named()).map(keeper::stopBefore).ifPresent(departure::hear);
       }
     }
+    if (porter != null && readyLeader() != context.self()) {
+      porter.receive(reply, readyLeader());
+    }
     copies.receive(reply);
     admission.receive(reply);
   }
@@ -228,8 +256,13 @@ public final class GroupMember {
   }
 
   public void send(int peer, PeerMessage message) {
-    if (!isDiverged() && !pact.shuns(peer)) {
+    if (isDiverged() || pact.shuns(peer)) {
+      return;
+    }
+    if (!(message instanceof PeerMessage.ForPeer pass)) {
       sessions.send(peer, message);
+    } else if (!pact.shuns(pass.peer())) {
+      sessions.sendBy(peer, pass);
     }
   }
 
@@ -240,6 +273,10 @@ public final class GroupMember {
     }
     copies.beginTurn(nowMillis);
     departure.beginTurn();
+    if (porter != null) {
+      boolean isFit = isFollowing() && !crossCheck.isDisputed() && !copies.lacksHistory();
+      porter.step(isFit ? readyLeader() : Vote.NOBODY, nowMillis);
+    }
     admission.review();
     if (!fitness.isRunning()) {
       confirmation.expire(nowMillis); // A copy may be waiting.
@@ -284,6 +321,7 @@ public final class GroupMember {
             : nowMillis + Admission.PROBE_MILLIS;
     due = Math.min(due, Math.min(admission.endTurn(nowMillis), gate.dueMillis()));
     due = Math.min(due, departure.step(nowMillis));
+    due = porter == null ? due : Math.min(due, porter.dueMillis());
     return Math.min(due, Math.min(log.dueMillis(nowMillis), copies.endTurn(nowMillis)));
   }
 
@@ -308,6 +346,9 @@ public final class GroupMember {
     if (!isDiverged()) {
       fitness.on(Event.BOOKS_DIFFER);
       copies.dropFetch();
+      if (porter != null) {
+        porter.step(Vote.NOBODY, now());
+      }
       confirmation.reset();
       gate.reset();
       observer.warn(

@@ -1,5 +1,7 @@
 package org.tidewater.replica.member;
 
+import org.tidewater.replica.wire.PeerSender;
+import java.util.function.Consumer;
 import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.kept.Books;
 import org.tidewater.replica.log.LedgerImage;
@@ -11,6 +13,7 @@ record KeptBooks(
     AppliedLog log,
     Confirmation confirmation,
     ReplicaStore store,
+    PeerSender peers,
     long baseGapBytes,
     Runnable waker)
     implements Books {
@@ -27,6 +30,11 @@ record KeptBooks(
   @Override
   public long confirmedIndex() {
     return confirmation.index();
+  }
+
+  @Override
+  public void confirm(long deadlineMillis, Consumer<Boolean> done) {
+    confirmation.await(deadlineMillis, done);
   }
 
   @Override

@@ -50,6 +50,7 @@ public final class CopyFetch {
   private int askedSlices;
   private @Nullable Extent askedPages;
   private boolean asking;
+  private boolean gentle;
   private long retryMillis;
   private long giveUpMillis;
 
@@ -61,6 +62,16 @@ public final class CopyFetch {
     this.id = id;
     this.applied = applied;
     this.giveUpMillis = nowMillis + GIVE_UP_MILLIS;
+  }
+
+  /** For a replica that nobody has restarted, and so nobody is waiting for. */
+  public void beGentle() {
+    gentle = true;
+    window.setGentle(true);
+  }
+
+  public boolean isGentle() {
+    return gentle;
   }
 
   /** Returns the copy if this completes it. */
@@ -92,6 +103,7 @@ public final class CopyFetch {
       copy = Copy.fromParts(parts);
       // Slices show life one by one. A round of pages is one message, so it must start small again.
       window = new FetchWindow();
+      window.setGentle(gentle);
       asking = false;
     }
     return slices >= askedSlices ? progressed(nowMillis) : null;
@@ -104,7 +116,7 @@ public final class CopyFetch {
       window.end(nowMillis);
     }
     heard(nowMillis);
-    retryMillis = nowMillis;
+    retryMillis = nowMillis + window.restMillis();
     return missingPages() == null ? copy : null;
   }
 

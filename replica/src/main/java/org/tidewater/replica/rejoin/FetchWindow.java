@@ -21,10 +21,27 @@ final class FetchWindow {
   /** A round is kept between this and twice this longer than one of a single slice. */
   private static final int ROUND_MILLIS = 300;
 
+  /** The same where the peer's own work matters more, since that waits while a round is served. */
+  private static final int GENTLE_ROUND_MILLIS = 15;
+
+  private static final int LONGEST_REST_MILLIS = 200;
+
+  private boolean gentle;
+  private long restMillis;
   private int slices = 1;
   private long beganMillis;
   private long singleMillis;
   private long waitMillis = LEAST_WAIT_MILLIS;
+
+  /** A gentle window leaves a slow peer most of its time. A quick one is hardly held back. */
+  void setGentle(boolean wanted) {
+    gentle = wanted;
+  }
+
+  /** How long to wait before the next round. */
+  long restMillis() {
+    return restMillis;
+  }
 
   int slices() {
     return slices;
@@ -39,7 +56,7 @@ final class FetchWindow {
 
   /** Whether several full rounds together would keep a heartbeat waiting no longer than one may. */
   boolean isFast() {
-    return slices == MOST_SLICES && waitMillis < LEAST_WAIT_MILLIS + ROUND_MILLIS / 2;
+    return !gentle && slices == MOST_SLICES && waitMillis < LEAST_WAIT_MILLIS + ROUND_MILLIS / 2;
   }
 
   long waitMillis() {
@@ -53,9 +70,12 @@ final class FetchWindow {
   void end(long nowMillis) {
     long tookMillis = nowMillis - beganMillis;
     singleMillis = slices == 1 ? tookMillis : singleMillis;
-    if (tookMillis - singleMillis < ROUND_MILLIS) {
+    int roundMillis = gentle ? GENTLE_ROUND_MILLIS : ROUND_MILLIS;
+    restMillis =
+        gentle ? Math.clamp(4 * (tookMillis - singleMillis - roundMillis), 0, LONGEST_REST_MILLIS) : 0;
+    if (tookMillis - singleMillis < roundMillis) {
       slices = Math.min(2 * slices, MOST_SLICES);
-    } else if (tookMillis - singleMillis > 2 * ROUND_MILLIS) {
+    } else if (tookMillis - singleMillis > 2 * roundMillis) {
       slices = Math.max(slices / 2, 1);
     }
     waitMillis = Math.min(LEAST_WAIT_MILLIS + 2 * tookMillis, MOST_WAIT_MILLIS);

@@ -201,12 +201,12 @@ public final class PageExchange {
   }
 
   /** Call it with the pages of a copy that is about to be installed. */
-  public void fetchTheRestOf(List<Extent> named, int peer) {
+  public void fetchTheRestOf(List<Extent> named, int peer, boolean gently) {
     for (Extent all : named) {
       Extent older = shelf.olderFiles(all);
       long first = Math.max(older.first(), own(all.series()).end());
       if (all.series() == Series.POSTINGS && first < older.end()) {
-        repair.fetchOnceKept(new Extent(Series.POSTINGS, first, older.end()), peer);
+        repair.fetchOnceKept(new Extent(Series.POSTINGS, first, older.end()), peer, gently);
       }
     }
   }

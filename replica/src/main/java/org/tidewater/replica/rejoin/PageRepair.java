@@ -112,7 +112,8 @@ final class PageRepair {
   }
 
   /** It begins with the peer that gave the copy, which is known to be there. */
-  void fetchOnceKept(Extent older, int peer) {
+  void fetchOnceKept(Extent older, int peer, boolean gently) {
+    window.setGentle(gently);
     asked = Math.floorMod(peer - context.self(), context.size());
     deferred = older;
   }
@@ -161,6 +162,7 @@ final class PageRepair {
     if (answered) {
       answered = false;
       window.end(nowMillis);
+      askMillis = Math.max(askMillis, nowMillis + window.restMillis());
     }
     if (skipped != null && skipped.end() <= kept.apply(Series.POSTINGS).end()) {
       stretches.add(skipped);

@@ -113,6 +113,18 @@ public final class Sessions implements PeerSender {
     }
   }
 
+  /** Sends it to its carrier, with the token that its peer expects of this replica. */
+  public void sendBy(int carrier, PeerMessage.ForPeer pass) {
+    Session session = sessions.get(pass.peer());
+    if (session.answered) {
+      send(
+          carrier,
+          new PeerMessage.ForPeer(pass.peer(), session.tokenHeld, pass.last(), pass.head()));
+    } else {
+      greet(pass.peer());
+    }
+  }
+
   /** Asks each peer for its standing, unless it was asked a moment ago. */
   public void greetAll() {
     peers().forEach(this::greet);

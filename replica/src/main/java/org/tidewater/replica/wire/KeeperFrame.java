@@ -74,7 +74,17 @@ public sealed interface KeeperFrame extends Frame {
    * @param round comes back in the answer
    */
   record Append(CoverTag run, int term, EntryRun entries, long committed, boolean names, long round)
-      implements Request {}
+      implements Request {
+    /**
+     * A follower that passes one on gives this plus its leader's number as the sender's, and the
+     * keeper then answers the leader.
+     */
+    public static final int FOR_LEADER = 64;
+
+    public Append with(EntryRun other) {
+      return new Append(run, term, other, committed, names, round);
+    }
+  }
 
   /** What a keeper made of an {@link Open} or an {@link Append}. */
   enum Verdict {

@@ -74,15 +74,26 @@ public final class Outgoing {
    * votes promises nothing, and the others tell only of what is synced already.
    */
   private static boolean mayLeaveEarly(Frame frame) {
-    return frame instanceof LinkFrame
-        || frame instanceof KeeperFrame
-        || frame instanceof Frame.Peer(_, PeerMessage.Cleared _)
-        || frame instanceof Frame.Peer(_, PeerMessage.Bookmarked _)
-        || frame instanceof Frame.Peer(_, PeerMessage.Holds _)
-        || frame instanceof Frame.Peer(_, PeerMessage.Append _)
-        || frame instanceof Frame.Peer(_, PeerMessage.VoteRequest _)
-        || frame instanceof Frame.Peer(_, PeerMessage.Check _)
-        || frame instanceof Frame.Peer(_, PeerMessage.OnDisk _);
+    return switch (frame) {
+      case LinkFrame _, KeeperFrame _ -> true;
+      case Frame.Peer(_, PeerMessage message) ->
+          switch (message) {
+            case PeerMessage.Append _,
+                PeerMessage.ForPeer _,
+                PeerMessage.Passed _,
+                PeerMessage.ForKeeper _,
+                PeerMessage.FromKeeper _,
+                PeerMessage.VoteRequest _,
+                PeerMessage.Cleared _,
+                PeerMessage.Bookmarked _,
+                PeerMessage.Holds _,
+                PeerMessage.Check _,
+                PeerMessage.OnDisk _ ->
+                true;
+            default -> false;
+          };
+      default -> false;
+    };
   }
 
   private boolean isGreeted(HostId host) {

@@ -1,5 +1,6 @@
 package org.tidewater.replica.wire;
 
+import org.tidewater.ledger.command.CoverTag;
 import java.util.EnumSet;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -42,6 +43,25 @@ final class PeerCodec {
       case PeerMessage.Check m -> {
         m.applied().write(out.writeByte(41).writeEnum(m.kind()).writeInt(m.term()));
         out.writeLong(m.digest());
+      }
+      case PeerMessage.ForPeer m -> {
+        m.last().write(out.writeByte(100).writeByte(m.peer()).writeInt(m.token()));
+        write(m.head(), out);
+      }
+      case PeerMessage.Passed m ->
+          write(m.append(), out.writeByte(101).writeByte(m.leader()).writeInt(m.token()));
+      case PeerMessage.ForKeeper m -> {
+        m.last().write(out.writeByte(102));
+        KeeperCodec.write(m.head(), out);
+      }
+      case PeerMessage.FromKeeper m -> KeeperCodec.write(m.kept(), out.writeByte(103));
+      case PeerMessage.BaseWanted m -> {
+        m.run().write(out.writeByte(104).writeLong(m.id()));
+        out.writeInt(m.term()).writeLong(m.notBefore()).writeBytes(m.last());
+      }
+      case PeerMessage.BaseNews m -> {
+        m.position().write(out.writeByte(105).writeLong(m.id()).writeEnum(m.step()));
+        out.writeBytes(m.contents());
       }
       case PeerMessage.OnDisk m -> m.entry().write(out.writeByte(42));
       case PeerMessage.Bookmarked m -> m.held().write(out.writeByte(45));
@@ -108,14 +128,7 @@ final class PeerCodec {
 
   private static void writeRaft(PeerMessage.Raft message, ByteWriter out) {
     switch (message) {
-      case PeerMessage.Append m -> {
-        m.run().write(out.writeByte(1).writeInt(m.term()));
-        write(m.echo(), out.writeLong(m.committed()).writeLong(m.droppedThrough()));
-        PeerMessage.Pulse pulse = m.pulse();
-        out.writeInt(pulse.nextWithinMillis()).writeInt(pulse.patienceMillis());
-        write(m.briefing(), out.writeBoolean(pulse.stranded()));
-        out.writeBoolean(m.wantsReply()).writeBoolean(m.trimmed());
-      }
+      case PeerMessage.Append m -> write(m, out.writeByte(1));
       case PeerMessage.Appended m -> {
         write(m.echo(), out.writeByte(2).writeInt(m.term()).writeLong(m.index()));
         out.writeLong(m.wallMillis())
@@ -148,6 +161,36 @@ final class PeerCodec {
               .writeBoolean(m.granted())
               .writeLong(m.askedMillis());
     }
+  }
+
+  private static void write(PeerMessage.Append append, ByteWriter out) {
+    append.run().write(out.writeInt(append.term()));
+    write(append.echo(), out.writeLong(append.committed()).writeLong(append.droppedThrough()));
+    PeerMessage.Pulse pulse = append.pulse();
+    out.writeInt(pulse.nextWithinMillis()).writeInt(pulse.patienceMillis());
+    write(append.briefing(), out.writeBoolean(pulse.stranded()));
+    out.writeBoolean(append.wantsReply()).writeBoolean(append.trimmed());
+  }
+
+  private static PeerMessage.Append readAppend(ByteReader in) {
+    return new PeerMessage.Append(
+        in.readInt(),
+        EntryRun.read(in),
+        in.readLong(),
+        in.readLong(),
+        readEcho(in),
+        new PeerMessage.Pulse(in.readInt(), in.readInt(), in.readBoolean()),
+        readBriefing(in),
+        in.readBoolean(),
+        in.readBoolean());
+  }
+
+  private static <T extends KeeperFrame> T readKeepers(Class<T> type, ByteReader in) {
+    KeeperFrame frame = KeeperCodec.read(in);
+    if (!type.isInstance(frame)) {
+      throw new MalformedException("a peer may not pass that on");
+    }
+    return type.cast(frame);
   }
 
   private static void write(PeerMessage.Terms.Pledge pledge, ByteWriter out) {
@@ -198,17 +241,22 @@ final class PeerCodec {
   static PeerMessage read(ByteReader in) {
     int tag = in.readByte();
     return switch (tag) {
-      case 1 ->
-          new PeerMessage.Append(
-              in.readInt(),
-              EntryRun.read(in),
+      case 1 -> readAppend(in);
+      case 100 ->
+          new PeerMessage.ForPeer(in.readByte(), in.readInt(), Position.read(in), readAppend(in));
+      case 101 -> new PeerMessage.Passed(in.readByte(), in.readInt(), readAppend(in));
+      case 102 ->
+          new PeerMessage.ForKeeper(Position.read(in), readKeepers(KeeperFrame.Append.class, in));
+      case 103 -> new PeerMessage.FromKeeper(readKeepers(KeeperFrame.Kept.class, in));
+      case 104 ->
+          new PeerMessage.BaseWanted(
+              in.readLong(), CoverTag.read(in), in.readInt(), in.readLong(), in.readBytes());
+      case 105 ->
+          new PeerMessage.BaseNews(
               in.readLong(),
-              in.readLong(),
-              readEcho(in),
-              new PeerMessage.Pulse(in.readInt(), in.readInt(), in.readBoolean()),
-              readBriefing(in),
-              in.readBoolean(),
-              in.readBoolean());
+              in.readEnum(PeerMessage.BaseNews.Step.values()),
+              Position.read(in),
+              in.readBytes());
       case 2 -> readAppended(in);
       case 3 ->
           new PeerMessage.Mismatch(

@@ -1,5 +1,6 @@
 package org.tidewater.replica.wire;
 
+import org.tidewater.ledger.command.CoverTag;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -83,7 +84,53 @@ public sealed interface PeerMessage {
       Briefing briefing,
       boolean wantsReply,
       boolean trimmed)
-      implements Raft {}
+      implements Raft {
+    public Append with(EntryRun other) {
+      return new Append(
+          term, other, committed, droppedThrough, echo, pulse, briefing, wantsReply, trimmed);
+    }
+  }
+
+  /**
+   * An append with no entries, for the receiver to fill in up to {@code last} and pass on.
+   *
+   * @param token the one that {@code peer} has given the leader
+   */
+  record ForPeer(int peer, int token, Position last, Append head) implements PeerMessage {}
+
+  /** What was passed on. It counts as that leader's own message, with that token. */
+  record Passed(int leader, int token, Append append) implements PeerMessage {}
+
+  /** From a leader to a follower that deals with the keeper for it. */
+  sealed interface Errand extends PeerMessage {}
+
+  /** As {@link ForPeer}. */
+  record ForKeeper(Position last, KeeperFrame.Append head) implements Errand {}
+
+  /**
+   * Asks for the parts of a base to be sent, and again for as long as they are wanted.
+   *
+   * @param notBefore the least index that the base may be of
+   * @param last the contents of the run's base, or no bytes if it has none
+   */
+  record BaseWanted(long id, CoverTag run, int term, long notBefore, byte[] last)
+      implements Errand {}
+
+  /** From such a follower to its leader. */
+  sealed interface Report extends PeerMessage {}
+
+  /** An answer that a keeper of 0.5.0 has given to the follower instead. */
+  record FromKeeper(KeeperFrame.Kept kept) implements Report {}
+
+  /** The last two mean something only once it is {@code STORED}. */
+  record BaseNews(long id, Step step, Position position, byte[] contents) implements Report {
+    public enum Step {
+      UNDER_WAY,
+      /** The keeper has every part, and a majority have had those books. */
+      STORED,
+      FAILED
+    }
+  }
 
   /**
    * The follower's log matches up to {@code index}, on disk.

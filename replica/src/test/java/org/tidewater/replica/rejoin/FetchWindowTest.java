@@ -17,4 +17,19 @@ class FetchWindowTest {
 
     assertThat(window.slices()).isEqualTo(slices);
   }
+
+  @ParameterizedTest
+  @CsvSource({"0.1, 64, 0", "3, 8, 24"})
+  void aGentleOneKeepsASlowPeersRoundsShortAndRestsBetweenThem(
+      double millisASlice, int slices, int restMillis) {
+    FetchWindow window = new FetchWindow();
+    window.setGentle(true);
+    for (int round = 0; round < 20; round++) {
+      window.begin(0);
+      window.end(20 + (long) (millisASlice * window.slices()));
+    }
+
+    assertThat(window.slices()).isEqualTo(slices);
+    assertThat(window.restMillis()).isEqualTo(restMillis);
+  }
 }

@@ -163,6 +163,29 @@ class PacketCodecTest {
   }
 
   @Test
+  void soDoThoseThatAFollowerPassesOn() {
+    Position position = new Position(2, 3);
+    var append = (PeerMessage.Append) ((Frame.Peer) oneOfEach().getFirst().frame()).message();
+    var kept = new KeeperFrame.Kept(TAG, 1, 2, KeeperFrame.Verdict.HELD, 3, 4, true, 5);
+    List<Envelope> sent =
+        Stream.of(
+                new PeerMessage.ForPeer(2, 7, position, append),
+                new PeerMessage.Passed(1, 8, append),
+                new PeerMessage.ForKeeper(
+                    position, new KeeperFrame.Append(TAG, 1, append.run(), 2, true, 3)),
+                new PeerMessage.FromKeeper(kept),
+                new PeerMessage.BaseWanted(4, TAG, 5, 6, new byte[] {7}),
+                new PeerMessage.BaseNews(
+                    4, PeerMessage.BaseNews.Step.STORED, position, new byte[] {8}))
+            .map(message -> new Envelope(BANK, BANK, 1, new Frame.Peer(9, message)))
+            .toList();
+
+    assertThat(PacketCodec.decode(PacketCodec.encode(sent)))
+        .usingRecursiveComparison()
+        .isEqualTo(sent);
+  }
+
+  @Test
   void everyFrameSurvivesARoundTrip() {
     assertThat(PacketCodec.decode(PacketCodec.encode(oneOfEach())))
         .usingRecursiveComparison()

@@ -1,5 +1,7 @@
 package org.tidewater.server.keeper;
 
+import org.tidewater.protocol.value.LedgerName;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -100,11 +102,20 @@ public final class RunningKeeper implements AutoCloseable {
             tls);
     keeper =
         new Keeper(
-            clock,
-            network,
-            vault,
-            new LoggingObserver(LOG, onHalt),
-            (host, ledger) -> directory.isReplicaOf(ledger, host));
+            clock, network, vault, new LoggingObserver(LOG, onHalt), new Kept(settings.ledgers()));
+  }
+
+  private record Kept(Map<LedgerName, List<HostId>> hosts) implements Keeper.Replicas {
+    @Override
+    public boolean includes(HostId host, LedgerName ledger) {
+      return hosts.getOrDefault(ledger, List.of()).contains(host);
+    }
+
+    @Override
+    public @Nullable HostId hostOf(LedgerName ledger, int replica) {
+      List<HostId> group = hosts.getOrDefault(ledger, List.of());
+      return replica < group.size() ? group.get(replica) : null;
+    }
   }
 
   /** Or it would start empty, and tell its ledgers that it holds nothing. */

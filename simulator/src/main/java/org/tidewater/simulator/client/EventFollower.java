@@ -32,6 +32,7 @@ final class EventFollower implements SimulatedMachine.Watcher {
   private final Set<LedgerName> restored = new HashSet<>();
   private final IdentityHashMap<Replica, Cursor> cursors = new IdentityHashMap<>();
   private boolean stopped;
+  private boolean leadersOnly;
 
   EventFollower(ClientHistory history) {
     this.history = history;
@@ -39,6 +40,10 @@ final class EventFollower implements SimulatedMachine.Watcher {
 
   void stop() {
     stopped = true;
+  }
+
+  void followLeadersOnly() {
+    leadersOnly = true;
   }
 
   @Override
@@ -63,7 +68,9 @@ final class EventFollower implements SimulatedMachine.Watcher {
       }
       Cursor cursor = cursors.getOrDefault(replica, new Cursor(0, 0));
       // Each ledger has one client, so all its outcomes are that client's events.
-      if (machine.isUp() && replica.inspect().outcomeCount() != cursor.count()) {
+      if (machine.isUp()
+          && replica.inspect().outcomeCount() != cursor.count()
+          && (!leadersOnly || replica.status().isLeader())) {
         ClientId client = ClientHistory.client(replica.name());
         if (replica.readAsItStands(books -> allAfter(books, client, cursor.event()))
             instanceof Answer.Ok<Events>(Events events)) {

@@ -72,6 +72,13 @@ final class SimulatedCall {
     return this;
   }
 
+  SimulatedCall firstToLeader(boolean wanted) {
+    if (wanted) {
+      nextReplica = cluster.leader(ledger).map(cluster.group(ledger)::indexOf).orElse(nextReplica);
+    }
+    return this;
+  }
+
   /** It starts after it was due if the product was slow to answer the call that it follows. */
   void start(long dueMillis) {
     history.callBegan();

@@ -62,6 +62,7 @@ public final class SimulatedClients {
   private final Introductions cards;
   private final Map<LedgerName, Long> epochs = new HashMap<>();
   private boolean bids = true;
+  private boolean staysWithLeaders;
 
   public SimulatedClients(Cluster cluster, ClientHistory history, Faults faults) {
     this.cluster = cluster;
@@ -86,6 +87,12 @@ public final class SimulatedClients {
   /** From now on buyers get no tag, so that a script can stage the path that retries take. */
   public void makeNoBids() {
     bids = false;
+  }
+
+  /** From now on instructions go to leaders first, and events are followed only there. */
+  public void stayWithLeaders() {
+    staysWithLeaders = true;
+    follower.followLeadersOnly();
   }
 
   /** For a script with clients of its own, or whose ledgers forget their events. */
@@ -177,7 +184,8 @@ public final class SimulatedClients {
     Dice own = nextDice(party.reference().value());
     Instructing caller = new Instructing(cluster.world(), history, party, order, () -> bids, own);
     return new SimulatedCall(cluster, history, faults, party.ledger(), own, patienceMillis, caller)
-        .inEpoch(epochs.getOrDefault(party.ledger(), 0L));
+        .inEpoch(epochs.getOrDefault(party.ledger(), 0L))
+        .firstToLeader(staysWithLeaders);
   }
 
   /** Starts a call once a party is accepted. It was due as soon as that party got through. */

@@ -32,6 +32,8 @@ public final class Cluster {
   /** Prime, so that polling does not keep step with any timer. */
   private static final long POLL_MILLIS = 97;
 
+  private static final int EARLIER_KEEPERS_PERCENT = 25;
+
   private final World world;
   private final Layout layout;
   private final List<SimulatedMachine> machines;
@@ -45,13 +47,17 @@ public final class Cluster {
         layout.hostConfigs(this::bucketOf).stream()
             .map(host -> new SimulatedMachine(world, host))
             .toList();
-    layout
-        .keepers()
-        .values()
-        .forEach(id -> keepers.computeIfAbsent(id, _ -> new KeeperMachine(world, id)));
+    layout.keepers().values().forEach(id -> keepers.computeIfAbsent(id, this::keeperAt));
     Map<HostId, SimulatedMachine> byId = new HashMap<>();
     machines.forEach(machine -> byId.put(machine.id(), machine));
     layout.hosts().forEach((name, ids) -> groups.put(name, ids.stream().map(byId::get).toList()));
+  }
+
+  private KeeperMachine keeperAt(HostId id) {
+    KeeperMachine keeper = new KeeperMachine(world, id, layout.hosts());
+    keeper.setEarlierRelease(
+        world.dice().fork("release of " + id).percent(EARLIER_KEEPERS_PERCENT));
+    return keeper;
   }
 
   /** Only the smallest pages fill enough files in a run. */

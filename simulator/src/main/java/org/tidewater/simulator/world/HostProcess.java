@@ -153,6 +153,11 @@ final class HostProcess implements Clock, Network, Background, Observer {
     return timeline.wallMillis() + machine.clockErrorMillis() + clockStepMillis;
   }
 
+  @Override
+  public int busyPercent() {
+    return machine.busyPercent();
+  }
+
   /** It changes at random, but never with the work, which privacy's twin runs must not show. */
   @Override
   public int fullPercent() {

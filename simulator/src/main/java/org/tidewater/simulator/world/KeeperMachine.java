@@ -1,5 +1,6 @@
 package org.tidewater.simulator.world;
 
+import java.util.Map;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +23,14 @@ public final class KeeperMachine {
 
   private final World world;
   private final HostId id;
+  private final Map<LedgerName, List<HostId>> hosts;
   private final SimulatedVault vault;
   private @Nullable Keeper keeper;
+  private boolean isEarlierRelease;
   private byte[] toldInspector = {};
 
-  public KeeperMachine(World world, HostId id) {
+  public KeeperMachine(World world, HostId id, Map<LedgerName, List<HostId>> hosts) {
+    this.hosts = hosts;
     this.world = world;
     this.id = id;
     this.vault = new SimulatedVault(world.timeline(), world.dice().fork("vault " + id));
@@ -41,11 +45,16 @@ public final class KeeperMachine {
     return vault;
   }
 
+  /** A keeper of 0.5.0 answers whoever sent it a frame, even one that was passed on. */
+  public void setEarlierRelease(boolean earlier) {
+    isEarlierRelease = earlier;
+  }
+
   /** Unless one is running. */
   public void start() {
     if (keeper == null) {
       Surroundings around = new Surroundings();
-      keeper = new Keeper(around, around, vault, around, (_, _) -> true);
+      keeper = new Keeper(around, around, vault, around, around);
     }
   }
 
@@ -86,7 +95,18 @@ public final class KeeperMachine {
     return id.toString();
   }
 
-  private final class Surroundings implements Clock, Network, Observer {
+  private final class Surroundings implements Clock, Network, Observer, Keeper.Replicas {
+    @Override
+    public boolean includes(HostId host, LedgerName ledger) {
+      return true;
+    }
+
+    @Override
+    public @Nullable HostId hostOf(LedgerName ledger, int replica) {
+      List<HostId> group = hosts.get(ledger);
+      return group == null || isEarlierRelease ? null : group.get(replica);
+    }
+
     @Override
     public long monotonicMillis() {
       return world.timeline().micros() / 1_000;

@@ -46,6 +46,7 @@ public final class SimulatedMachine {
   private int pauses;
   private int syncMicros;
   private int extraTurnMicros;
+  private int busyPercent;
   private long clockErrorMillis;
   private long driftMillis;
   private int operationsLeft;
@@ -101,6 +102,15 @@ public final class SimulatedMachine {
     putUnder(rules, arrival);
     start();
     putUnder(rules, Arrival.stored(arrival.stops()));
+  }
+
+  /** Its next start lists these replicas as the ones that should lead its ledgers. */
+  public void listLeaders(List<Integer> leaders) {
+    config =
+        new HostConfig(
+            id(),
+            config.replicas().stream().map(replica -> replica.ledBy(leaders)).toList(),
+            config.tuning());
   }
 
   /** Drops any other host's packets, as a greeting that is refused would. */
@@ -228,6 +238,15 @@ public final class SimulatedMachine {
   /** As when other work takes its processors. A negative time undoes that. */
   public void slowTurnsBy(int micros) {
     extraTurnMicros += micros;
+  }
+
+  /** What its hosts read of the machine's load. It slows nothing. */
+  public void setBusyPercent(int percent) {
+    busyPercent = percent;
+  }
+
+  int busyPercent() {
+    return busyPercent;
   }
 
   int extraTurnMicros() {
