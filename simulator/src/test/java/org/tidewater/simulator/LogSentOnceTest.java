@@ -136,7 +136,7 @@ class LogSentOnceTest {
     trade(5_000);
 
     assertThat(timesTheLog(leader)).isBetween(0.95, 1.05);
-    assertThat(timesTheLog(near)).isBetween(1.9, 2.1);
+    assertThat(timesTheLog(near)).isBetween(1.7, 2.3); // The spare's come a second at a time.
     assertThat(parts).containsOnlyKeys(far);
     assertThat(rebases).isPositive();
     assertUndisturbed();

@@ -1,5 +1,6 @@
 package org.tidewater.replica.consensus;
 
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.log.Vote;
@@ -99,18 +100,21 @@ final class Carriers {
         : follower.askedMillis + follower.roundTrip.millis() + patienceMillis;
   }
 
-  /** A spare that keeps up, or else the carrier, or nobody. */
-  int ofBase(long nowMillis) {
+  /** A spare that keeps up, or else the carrier, or nobody. None of them is {@code ruledOut}. */
+  int ofBase(BitSet ruledOut, long nowMillis) {
     for (Progress one : followers) {
       if (one.spare
           && !one.probing
           && !context.sharesHost()
+          && !ruledOut.get(one.peer)
+          && nowMillis < silentMillis(one, SPARE_SILENT_MILLIS)
           && one.match > 0
           && log.lastIndex() - one.match <= LEVEL_ENTRIES
           && nowMillis - one.heardMillis < LEVEL_MILLIS) {
         return one.peer;
       }
     }
-    return ofKeeper(nowMillis);
+    Progress carrier = able(nowMillis);
+    return carrier == null || ruledOut.get(carrier.peer) ? Vote.NOBODY : carrier.peer;
   }
 }

@@ -57,7 +57,8 @@ public final class LogClock {
     if (askedMillis >= clock.wokeMillis()) {
       Reading last = isUsable(peers[peer]) ? peers[peer] : carried;
       long thought = last != null && isUsable(last) ? last.offsetMillis() : own - now;
-      long most = wallMillis - (now - askedMillis > PROMPT_MILLIS ? askedMillis : now);
+      // Rounding alone must not move the time, or it would show which follower had answered when.
+      long most = wallMillis - (now - askedMillis > PROMPT_MILLIS ? askedMillis : now - 1);
       peers[peer] = new Reading(Math.clamp(thought, wallMillis - now, most), now);
     }
   }

@@ -1,5 +1,6 @@
 package org.tidewater.replica.consensus;
 
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -276,8 +277,8 @@ public final class RaftGroup {
   }
 
   /** The same for a base. */
-  public int baseCarrier(long nowMillis) {
-    return leading == null ? Vote.NOBODY : leading.carriers(nowMillis).ofBase(nowMillis);
+  public int baseCarrier(BitSet ruledOut, long nowMillis) {
+    return leading == null ? Vote.NOBODY : leading.carriers(nowMillis).ofBase(ruledOut, nowMillis);
   }
 
   Successors successors() {

@@ -1,5 +1,6 @@
 package org.tidewater.replica.kept;
 
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.replica.log.Vote;
@@ -21,6 +22,9 @@ final class Bases {
   private final CoverTag run;
   private final int term;
 
+  /** The followers that have been asked for the base that is due. */
+  private final BitSet asked = new BitSet();
+
   private @Nullable BaseContents base;
   private @Nullable BaseSource source;
 
@@ -30,7 +34,6 @@ final class Bases {
   private long offerMillis;
   private long sinceBaseBytes;
   private long notBeforeMillis;
-  private boolean followerFailed;
 
   Bases(KeeperLine line, Books books, CoverTag run, int term) {
     this.line = line;
@@ -66,7 +69,7 @@ final class Bases {
       drop();
       sinceBaseBytes = 0;
       notBeforeMillis = nowMillis + GAP_MILLIS;
-      followerFailed = false;
+      asked.clear();
     } else if (source != null) {
       source.receive(answer);
     }
@@ -85,8 +88,7 @@ final class Bases {
    */
   long step(boolean named, long soundIndex, long nowMillis) {
     if (source != null && source.hasFailed()) {
-      followerFailed = source instanceof BaseErrand;
-      notBeforeMillis = followerFailed ? 0 : nowMillis + GAP_MILLIS;
+      notBeforeMillis = source instanceof BaseErrand ? 0 : nowMillis + GAP_MILLIS;
       drop();
     }
     if (source == null && nowMillis >= notBeforeMillis && isDue(named)) {
@@ -122,10 +124,12 @@ final class Bases {
   /** A ledger is uncovered until its first base is there, and a spare is slower to begin. */
   private BaseSource begin(long nowMillis) {
     boolean isUrgent = base == null && books.raft().carrier(nowMillis) == Vote.NOBODY;
-    int follower = followerFailed || isUrgent ? Vote.NOBODY : books.raft().baseCarrier(nowMillis);
+    int follower = isUrgent ? Vote.NOBODY : books.raft().baseCarrier(asked, nowMillis);
     if (follower == Vote.NOBODY) {
+      asked.clear();
       return new BaseUpload(line, books, run, term, base);
     }
+    asked.set(follower);
     byte[] last = base == null ? new byte[0] : base.toBytes();
     var request =
         new PeerMessage.BaseWanted(line.nonce(), run, term, books.applied().index(), last);
