@@ -1,7 +1,7 @@
 package org.tidewater.cli.layout;
 
-import java.util.Map;
 import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What has been placed on one machine so far. Work is in {@link Traffic#leaderCores cores}. */

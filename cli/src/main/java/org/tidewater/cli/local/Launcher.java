@@ -1,7 +1,7 @@
 package org.tidewater.cli.local;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import org.tidewater.cli.layout.JvmOptions;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.disk.WholeFile;
+import org.tidewater.cli.layout.JvmOptions;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Plan;
 import org.tidewater.server.node.NodeMain;

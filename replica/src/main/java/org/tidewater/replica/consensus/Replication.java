@@ -1,6 +1,5 @@
 package org.tidewater.replica.consensus;
 
-import org.tidewater.replica.log.Vote;
 import static org.tidewater.replica.consensus.Progress.NEVER;
 
 import java.util.ArrayDeque;
@@ -9,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.tidewater.replica.log.EntryRun;
+import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.wire.PeerMessage;
 
 /**
@@ -48,7 +48,10 @@ final class Replication {
   /** No entries are kept for a follower that has been silent for longer. */
   private static final int ABSENT_MILLIS = 20_000;
 
-  /** When a site comes back, its replicas' copies all at once would stall every leader's host. A busy one spreads them further. */
+  /**
+   * When a site comes back, its replicas' copies all at once would stall every leader's host. A
+   * busy one spreads them further.
+   */
   private static final int COPY_SPREAD_MILLIS = 15_000;
 
   /** When commits have lacked a majority for this long, a follower that needs a copy takes it. */

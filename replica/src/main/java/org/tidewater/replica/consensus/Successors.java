@@ -16,8 +16,9 @@ import org.tidewater.replica.wire.PeerMessage;
  * depose it, yet every commit waits for it. Nothing here bears on safety. See
  * journal/three-sites.md.
  *
- * <p>A handover stalls every route through the ledger, and its successor's code is cold. So a ledger
- * that is <em>working</em> moves only for a clear and lasting gain. One at rest goes by its list.
+ * <p>A handover stalls every route through the ledger, and its successor's code is cold. So a
+ * ledger that is <em>working</em> moves only for a clear and lasting gain. One at rest goes by its
+ * list.
  */
 final class Successors {
   /** A live follower answers more often than this. */
@@ -158,7 +159,8 @@ final class Successors {
     it.stolenPercent = reply.stolenPercent();
     it.busyPercent = reply.busyPercent();
     if (lastIndex - markIndex >= WORKING_ENTRIES) {
-      workingUntilMillis = markMillis >= nowMillis - WORKING_MILLIS ? nowMillis + WORKING_MILLIS : 0;
+      workingUntilMillis =
+          markMillis >= nowMillis - WORKING_MILLIS ? nowMillis + WORKING_MILLIS : 0;
       markIndex = lastIndex;
       markMillis = nowMillis;
     }

@@ -1,6 +1,5 @@
 package org.tidewater.replica.cover;
 
-import org.tidewater.replica.wire.PeerMessage;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.LongUnaryOperator;
@@ -23,6 +22,7 @@ import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.wire.KeeperFrame;
 import org.tidewater.replica.wire.LinkFrame;
+import org.tidewater.replica.wire.PeerMessage;
 
 /** What a ledger's protection lets its leader do. {@link Turns} changes that protection. */
 public final class Coverage {

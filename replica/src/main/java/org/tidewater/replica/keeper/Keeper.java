@@ -1,16 +1,15 @@
 package org.tidewater.replica.keeper;
 
-import java.util.Objects;
-import java.util.LinkedHashMap;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.MalformedException;
@@ -62,12 +61,7 @@ public final class Keeper {
   private @Nullable LedgerName patrolled;
   private long patrolMillis;
 
-  public Keeper(
-      Clock clock,
-      Network network,
-      Vault vault,
-      Observer observer,
-      Replicas replicas) {
+  public Keeper(Clock clock, Network network, Vault vault, Observer observer, Replicas replicas) {
     this.clock = clock;
     this.network = network;
     this.vault = vault;

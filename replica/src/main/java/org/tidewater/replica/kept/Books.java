@@ -1,11 +1,11 @@
 package org.tidewater.replica.kept;
 
-import org.tidewater.replica.wire.PeerSender;
 import java.util.function.Consumer;
 import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.store.ReplicaStore;
+import org.tidewater.replica.wire.PeerSender;
 
 /** A replica's books, as a {@link Feed} or a {@link Porter} needs them. */
 public interface Books {

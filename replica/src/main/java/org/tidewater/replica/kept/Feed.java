@@ -1,18 +1,18 @@
 package org.tidewater.replica.kept;
 
-import org.tidewater.replica.wire.PeerMessage;
-import org.tidewater.replica.log.Vote;
-import org.tidewater.replica.consensus.Passage;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.answer.KeeperStatus.Obstacle;
+import org.tidewater.replica.consensus.Passage;
 import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.log.Position;
+import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.wire.KeeperFrame;
 import org.tidewater.replica.wire.KeptRun;
+import org.tidewater.replica.wire.PeerMessage;
 
 /**
  * One leader's stream of entries and bases to one run. Once it has failed it is over, and a new one
@@ -153,7 +153,8 @@ public final class Feed {
 
   public void receive(PeerMessage.Report report, long nowMillis) {
     switch (report) {
-      case PeerMessage.FromKeeper(KeeperFrame.Kept kept) -> receive((KeeperFrame.Reply) kept, nowMillis);
+      case PeerMessage.FromKeeper(KeeperFrame.Kept kept) ->
+          receive((KeeperFrame.Reply) kept, nowMillis);
       case PeerMessage.BaseNews news -> bases.receive(news, nowMillis);
     }
   }
@@ -369,7 +370,8 @@ public final class Feed {
     while (sent < last && raft.log().bytesBetween(Math.max(held, committed), sent) < WINDOW_BYTES) {
       append(raft.log().entriesAfter(sent, APPEND_BYTES), nowMillis);
     }
-    boolean baseWaits = bases.awaitsCommit() && toldCommitted < books.applied().index() && sent == last;
+    boolean baseWaits =
+        bases.awaitsCommit() && toldCommitted < books.applied().index() && sent == last;
     if (round < wantedRound || nowMillis >= nextSendMillis() || baseWaits) {
       append(raft.log().entriesAfter(sent, 0), nowMillis);
     }

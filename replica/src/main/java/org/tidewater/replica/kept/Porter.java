@@ -100,7 +100,8 @@ public final class Porter {
     } else if (now.step == UNDER_WAY) {
       work(now, nowMillis);
     }
-    BaseSource.Stored stored = now.step == STORED && now.upload != null ? now.upload.stored() : null;
+    BaseSource.Stored stored =
+        now.step == STORED && now.upload != null ? now.upload.stored() : null;
     if (stored == null && now.step != UNDER_WAY) {
       advance(now, FAILED);
       now.endUpload();

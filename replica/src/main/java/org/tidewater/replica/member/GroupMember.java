@@ -1,7 +1,5 @@
 package org.tidewater.replica.member;
 
-import org.tidewater.replica.log.EntryRun;
-import org.tidewater.replica.kept.Porter;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
@@ -18,7 +16,9 @@ import org.tidewater.replica.consensus.Stalls;
 import org.tidewater.replica.consensus.SteadyClock;
 import org.tidewater.replica.kept.Books;
 import org.tidewater.replica.kept.KeeperLine;
+import org.tidewater.replica.kept.Porter;
 import org.tidewater.replica.log.EntryBody;
+import org.tidewater.replica.log.EntryRun;
 import org.tidewater.replica.log.LogReplay;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;

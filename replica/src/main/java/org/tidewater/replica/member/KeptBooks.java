@@ -1,12 +1,12 @@
 package org.tidewater.replica.member;
 
-import org.tidewater.replica.wire.PeerSender;
 import java.util.function.Consumer;
 import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.kept.Books;
 import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.store.ReplicaStore;
+import org.tidewater.replica.wire.PeerSender;
 
 /** A replica's books, for its feed to the keeper. */
 record KeptBooks(

@@ -72,7 +72,9 @@ final class FetchWindow {
     singleMillis = slices == 1 ? tookMillis : singleMillis;
     int roundMillis = gentle ? GENTLE_ROUND_MILLIS : ROUND_MILLIS;
     restMillis =
-        gentle ? Math.clamp(4 * (tookMillis - singleMillis - roundMillis), 0, LONGEST_REST_MILLIS) : 0;
+        gentle
+            ? Math.clamp(4 * (tookMillis - singleMillis - roundMillis), 0, LONGEST_REST_MILLIS)
+            : 0;
     if (tookMillis - singleMillis < roundMillis) {
       slices = Math.min(2 * slices, MOST_SLICES);
     } else if (tookMillis - singleMillis > 2 * roundMillis) {

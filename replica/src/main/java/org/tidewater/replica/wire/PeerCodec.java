@@ -1,9 +1,9 @@
 package org.tidewater.replica.wire;
 
-import org.tidewater.ledger.command.CoverTag;
 import java.util.EnumSet;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.protocol.value.LedgerName;

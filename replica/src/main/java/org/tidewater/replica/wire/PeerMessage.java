@@ -1,10 +1,10 @@
 package org.tidewater.replica.wire;
 
-import org.tidewater.ledger.command.CoverTag;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.CoverTag;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.protocol.value.LedgerName;

@@ -1,7 +1,5 @@
 package org.tidewater.server.keeper;
 
-import org.tidewater.protocol.value.LedgerName;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -13,10 +11,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.Cards;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.keeper.Keeper;
 import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.port.HostId;

@@ -1,7 +1,7 @@
 package org.tidewater.simulator.world;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.LedgerName;
