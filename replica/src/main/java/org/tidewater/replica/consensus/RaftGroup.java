@@ -1,5 +1,6 @@
 package org.tidewater.replica.consensus;
 
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -226,6 +227,7 @@ public final class RaftGroup {
     if (leading != null) {
       leading.follower(peer).forgetAnswers();
       leading.follower(peer).coldUntilMillis = now() + COLD_MILLIS;
+      leading.follower(peer).copyFromMillis = 0;
       leading.follower(peer).probeFrom(Math.min(itsLastIndex, log.lastIndex()) + 1);
       attend(peer);
     }
@@ -262,6 +264,21 @@ public final class RaftGroup {
   public void propose(byte[] body) {
     Objects.requireNonNull(leading);
     held.append(new EntryRun(log.last(), List.of(new Entry(term(), log.lastIndex() + 1, body))));
+  }
+
+  /** Hears that this leader has proposed so many neighbours' messages. */
+  public void noteMessages(long count) {
+    Objects.requireNonNull(leading).noteMessages(count, now());
+  }
+
+  /** The follower that should pass this leader's log on to the keeper, or {@link Vote#NOBODY}. */
+  public int carrier(long nowMillis) {
+    return leading == null ? Vote.NOBODY : leading.carriers(nowMillis).ofKeeper(nowMillis);
+  }
+
+  /** The same for a base. */
+  public int baseCarrier(BitSet ruledOut, long nowMillis) {
+    return leading == null ? Vote.NOBODY : leading.carriers(nowMillis).ofBase(ruledOut, nowMillis);
   }
 
   Successors successors() {
