@@ -1,7 +1,7 @@
 package org.tidewater.replica.member;
 
+import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.ledger.Preparation;
-import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -35,9 +35,18 @@ final class ReadAhead {
       this.preparation = ledger.preparation();
     }
 
+    EntryBody.@Nullable Decoded awaited() {
+      job.await();
+      return decoded;
+    }
+
     @Override
     public void run() {
-      decoded = EntryBody.decode(entry.body(), rules).preparedBy(preparation);
+      try {
+        decoded = EntryBody.decode(entry.body(), rules).preparedBy(preparation);
+      } catch (MalformedException _) {
+        // It halts the host only if it commits, and then as it halts every other.
+      }
     }
   }
 
@@ -75,9 +84,10 @@ final class ReadAhead {
     if (reading != null && reading.entry.index() == entry.index()) {
       readings.remove();
     }
-    if (reading != null && reading.entry.body() == entry.body()) {
-      reading.job.await();
-      requireNonNull(reading.decoded).applyTo(ledger, listener);
+    if (reading != null
+        && reading.entry.body() == entry.body()
+        && reading.awaited() instanceof EntryBody.Decoded decoded) {
+      decoded.applyTo(ledger, listener);
     } else {
       EntryBody.apply(entry.body(), ledger, listener);
     }
