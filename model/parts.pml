@@ -1,7 +1,7 @@
 /*
  * A matched trade of five shares for seven cents goes on in parts. Each attempt is taken to keep promise 1, which
  * settlement.pml checks: it settles only if both sides have locked the same hash on the same terms. SPLIT may be late,
- * repeated or never heard. Each side may end at any step, and may go back once to any earlier backup.
+ * or never heard. Each side may end at any step, and may go back once to any earlier backup.
  * With CHEAT=1 the other side says any least part, and has always locked whatever this one has.
  */
 #include "faults.pml"
@@ -12,7 +12,6 @@
 #define CUMULATIVE_CASH       3  /* a part pays what brings the cash level with the shares */
 #define END_AFTER_OUTCOME     4  /* an expiry or a cancel waits for the live part */
 #define SEEK_EVERY_PART       5  /* after a loss it takes parts until the next is not found */
-#define FIRST_SPLIT_BINDS     6  /* the step never changes, so a part's number says where it starts */
 
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -47,14 +46,14 @@ hidden byte from, to;
                        (with(ONE_LIVE_ATTEMPT) -> isIdle(s) && a == 2 * s : true))
 #define areAlike(a, b) (live[a].part == live[b].part && live[a].shares == live[b].shares && live[a].cash == live[b].cash)
 
-inline copy(into, of) {
-  into.said = of.said; into.heard = of.heard; into.step = of.step; into.parts = of.parts; into.shares = of.shares
+inline copy(into, source) {
+  into.said = source.said; into.heard = source.heard; into.step = source.step; into.parts = source.parts; into.shares = source.shares
 }
 
 inline clear(a) { live[a].state = 0; live[a].part = 0; live[a].shares = 0; live[a].cash = 0 }
 
 inline lock(s, a) {
-  from = (books[s].step -> (with(FIRST_SPLIT_BINDS) -> books[s].shares : least(books[s].parts * books[s].step, QUANTITY - 1)) : 0);
+  from = (books[s].step -> books[s].shares : 0);
   to = (books[s].step -> least(from + books[s].step, QUANTITY) : QUANTITY);
   printf("> side %d locks from %d to %d\n", s, from, to);
   live[a].state = LOCKED;
@@ -100,8 +99,7 @@ inline seek(s) {
 
 #define offers(s, n) \
   :: d_step { isOpen(s) && !books[s].said -> printf("> side %d says SPLIT\n", s); books[s].said = n } \
-  :: d_step { isOpen(s) && (CHEAT || books[1 - s].said == n) && books[s].heard != n && \
-              (!books[s].heard || !with(FIRST_SPLIT_BINDS)) -> books[s].heard = n }
+  :: d_step { isOpen(s) && (CHEAT || books[1 - s].said == n) && !books[s].heard -> books[s].heard = n }
 
 #define attempts(s, a) \
   :: d_step { mayLock(s, a) -> lock(s, a) } \
@@ -114,7 +112,7 @@ inline seek(s) {
 
 #define side(s) \
   offers(s, 1) offers(s, 2) offers(s, 3) attempts(s, 2 * s) attempts(s, 2 * s + 1) \
-  :: d_step { isOpen(s) && books[s].said && books[s].heard && books[s].step != most(books[s].said, books[s].heard) && \
+  :: d_step { isOpen(s) && books[s].said && books[s].heard && !books[s].step && \
               (isIdle(s) || !with(ONE_LIVE_ATTEMPT)) -> printf("> side %d goes on in parts\n", s); \
               books[s].step = most(books[s].said, books[s].heard) } \
   :: d_step { isOpen(s) && books[s].step && !with(NO_WHOLE_AFTER_A_PART) -> printf("> side %d forgets its SPLIT\n", s); \

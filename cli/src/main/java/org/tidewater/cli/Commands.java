@@ -1,5 +1,6 @@
 package org.tidewater.cli;
 
+import org.tidewater.cli.operate.PartialsCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
@@ -156,7 +157,7 @@ final class Commands {
                   CredentialCommand.class,
                   ConditionCommand.class,
                   LimitsCommand.class,
-                  PauseCommand.class,
+                  PauseCommand.class, PartialsCommand.class,
                   HandOverCommand.class,
                   RestartCommand.class,
                   SuspendCommand.class,

@@ -1,5 +1,6 @@
 package org.tidewater.api.client;
 
+import org.tidewater.api.json.PartialSettings;
 import java.io.InputStream;
 import java.util.Map;
 import java.util.Objects;
@@ -29,7 +30,9 @@ public final class OperatorClient {
   private static final ObjectReader UPGRADE = Json.MAPPER.readerFor(UpgradeState.class);
   private static final ObjectReader PAUSE = Json.MAPPER.readerFor(PauseSettings.class);
 
-  private static final ObjectReader SUSPENSE = Json.MAPPER.readerFor(Suspense.class);
+  private static final ObjectReader PARTIALS = Json.MAPPER.readerFor(PartialSettings.class);
+
+ private static final ObjectReader SUSPENSE = Json.MAPPER.readerFor(Suspense.class);
 
   private final LedgerClient ledger;
   private final Session session;
@@ -206,6 +209,24 @@ public final class OperatorClient {
             ledger.post(
                 new Query("pause").with("pause_revision", found.pauseRevision()).toString(),
                 new PauseSettings.Setting(account, policy),
+                DONE));
+  }
+
+  /** Whether the trades of an account or a group may settle in parts. Null is the whole ledger. */
+  public CompletableFuture<PartialSettings> partials(@Nullable String account) {
+    return ledger.get(Session.Lane.LOOKUPS, new Query("partials").with("account", account).toString(), PARTIALS);
+  }
+
+  /**
+   * Applies to open trades too, but one that has offered parts goes on in them. A null has the
+   * sub-tree follow the one above it again. A part shows outsiders that an account was short.
+   */
+  public CompletableFuture<Done> setPartials(@Nullable String account, @Nullable Boolean on) {
+    return partials(null)
+        .thenCompose(found ->
+            ledger.post(
+                new Query("partials").with("partials_revision", found.partialsRevision()).toString(),
+                new PartialSettings.Setting(account, on),
                 DONE));
   }
 

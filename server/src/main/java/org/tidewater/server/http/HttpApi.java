@@ -1,5 +1,6 @@
 package org.tidewater.server.http;
 
+import org.tidewater.server.http.control.PartialEndpoints;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -257,6 +258,8 @@ public final class HttpApi {
       case PREPARE_RAISE -> LimitEndpoints.prepare(caller, body, reply);
       case PAUSE -> PauseEndpoints.show(request, reply);
       case SET_PAUSE -> PauseEndpoints.set(request, body, reply);
+ case PARTIALS -> PartialEndpoints.show(request, reply);
+ case SET_PARTIALS -> PartialEndpoints.set(request, body, reply);
       case EXCUSE -> ProcedureEndpoints.excuse(caller, body, reply);
       case COUNT_FUNDS -> RebuildEndpoints.countFunds(caller, body, reply);
       case REBUILD -> RebuildEndpoints.rebuild(caller, reply);

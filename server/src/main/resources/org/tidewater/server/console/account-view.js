@@ -5,6 +5,7 @@ import { clockTime, day, leg } from './format.js';
 import { freshIfPossible, freshness } from './freshness.js';
 import { instructionLink } from './instructions.js';
 import { Pager } from './pager.js';
+import { PartialsForm } from './partials-form.js';
 import { PauseForm } from './pause-form.js';
 
 const PAGE_SIZE = 10;
@@ -30,7 +31,10 @@ export class AccountView {
       el('table', {},
         el('thead', {}, el('tr', {}, el('th', {}, 'Trade'), el('th', { class: 'number' }, 'Locked'), el('th', { class: 'number' }, 'Due (UTC)'))),
         this.#locks),
-      ...(session.me.role === 'operator' && !account.startsWith('@') ? [el('h3', {}, 'Pause'), new PauseForm(session, account).element] : []),
+      ...(session.me.role === 'operator' && !account.startsWith('@') ? [
+        el('h3', {}, 'Pause'), new PauseForm(session, account).element,
+        el('h3', {}, 'Partial settlement'), new PartialsForm(session, account).element,
+      ] : []),
     ];
   }
 

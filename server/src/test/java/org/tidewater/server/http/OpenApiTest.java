@@ -1,5 +1,6 @@
 package org.tidewater.server.http;
 
+import org.tidewater.api.json.PartialSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tools.jackson.core.StreamReadFeature.STRICT_DUPLICATE_DETECTION;
 
@@ -174,7 +175,7 @@ class OpenApiTest {
             Condition.class,
             Condition.LinkCondition.class,
             Condition.Gap.class,
-            PauseSettings.class,
+            PauseSettings.class, PartialSettings.class,
             Parts.class,
             LedgerStatus.class,
             LedgerStatus.Work.class)
@@ -292,6 +293,8 @@ class OpenApiTest {
         "pause?pause_revision=0",
         new PauseSettings.Setting("f", PauseSettings.Policy.MINUTE));
     call(Endpoint.PAUSE, "pause?account=f/a", null);
+ call(Endpoint.SET_PARTIALS, "partials?partials_revision=0", new PartialSettings.Setting("f", true));
+ call(Endpoint.PARTIALS, "partials?account=f/a", null);
     call(Endpoint.PREPARE_RAISE, "limits/prepare", new Procedure.RaiseLimit("accounts", 3_000_000));
     call(Endpoint.RAISE_LIMIT, "limits/raise", new Procedure.RaiseLimit("accounts", 3_000_000));
     call(Endpoint.HAND_OVER, "hand-over", new Procedure.HandOver(0));

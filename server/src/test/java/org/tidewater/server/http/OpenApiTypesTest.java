@@ -1,5 +1,6 @@
 package org.tidewater.server.http;
 
+import org.tidewater.api.json.PartialSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -149,7 +150,7 @@ class OpenApiTypesTest {
       // A request's record has null for what is missing, so that the refusal can name the field.
       boolean isReply =
           schema.path("additionalProperties").asBoolean(false)
-              && record != PauseSettings.Setting.class;
+              && record != PauseSettings.Setting.class && record != PartialSettings.Setting.class;
       if (isRequired
           && isReply
           && component.getAnnotatedType().isAnnotationPresent(Nullable.class)) {

@@ -162,17 +162,19 @@ final class DatedTrades {
     simulation.clients().stopFollowing();
   }
 
-  /** It moves the time zone so that midnight comes then, and the next day opens at once. */
   private void endTheDayIn(int seconds) {
-    int offset = (int) (((day + 1) * SettlementDate.DAY_MILLIS - nowMillis()) / 1_000) - seconds;
+    publish(endingDay(day, nowMillis(), seconds));
+  }
+
+  /** It moves the time zone so that midnight comes then, and the next day opens at once. */
+  static BusinessCalendar endingDay(int day, long nowMillis, int seconds) {
+    int offset = (int) (((day + 1) * SettlementDate.DAY_MILLIS - nowMillis) / 1_000) - seconds;
     BusinessCalendar usual = BusinessCalendar.ALWAYS_OPEN;
-    publish(
-        new BusinessCalendar(
-            "",
+    return new BusinessCalendar("",
             List.of(new BusinessCalendar.Offset(0, offset)),
             usual.weekdays(),
             List.of(),
-            usual.hours()));
+            usual.hours());
   }
 
   private void plan(int number) {

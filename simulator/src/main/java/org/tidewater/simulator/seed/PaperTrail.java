@@ -154,13 +154,14 @@ final class PaperTrail {
         });
   }
 
-  /** It counts as unanswered meanwhile. */
   void later(Runnable retry) {
+    after(RETRY_MILLIS, retry);
+  }
+
+  /** It counts as unanswered meanwhile. */
+  void after(long millis, Runnable step) {
     pending++;
-    simulation.after(
-        RETRY_MILLIS,
-        () -> {
-          retry.run();
+    simulation.after(millis, () -> { step.run();
           pending--;
         });
   }

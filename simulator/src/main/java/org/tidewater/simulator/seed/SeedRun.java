@@ -117,6 +117,16 @@ public final class SeedRun {
       BackOffice office = new BackOffice(pools);
       counts = counts.plus(runApart(office.simulation(), "back office", office::run));
     }
+    Dice shortages = dice.fork("parts");
+    if (aim.plays(Stage.PARTS, shortages.percent(20))) {
+      ShortTrades parts = new ShortTrades(shortages);
+      counts = counts.plus(runApart(parts.simulation(), "parts", parts::runUnderFaults));
+    }
+    Dice lostParts = dice.fork("lost parts");
+    if (aim.plays(Stage.LOST_PARTS, lostParts.percent(20))) {
+      ShortTrades parts = new ShortTrades(lostParts);
+      counts = counts.plus(runApart(parts.simulation(), "lost parts", parts::runThroughALoss));
+    }
     Dice lateness = dice.fork("late copies");
     return aim.plays(Stage.LATE_COPIES, lateness.percent(40))
         ? counts.plus(sendLateCopies(lateness))

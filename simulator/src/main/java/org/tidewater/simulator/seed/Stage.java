@@ -15,6 +15,8 @@ public enum Stage {
   DATED_TRADES(Map.of()),
   HANDED_OVER_NAMES(Map.of()),
   BACK_OFFICE(Map.of()),
+  PARTS(Map.of()),
+  LOST_PARTS(Map.of()),
   LATE_COPIES(Map.of()),
   SLOW_PARTS(Map.of());
 
@@ -34,7 +36,7 @@ public enum Stage {
     return this == LOST_BOOKS
         || this == DATED_TRADES
         || this == HANDED_OVER_NAMES
-        || this == BACK_OFFICE
+        || this == BACK_OFFICE || this == PARTS || this == LOST_PARTS
         || this == LATE_COPIES
         || this == SLOW_PARTS;
   }

@@ -97,6 +97,8 @@ public enum Endpoint {
   PREPARE_RAISE("POST", "limits/prepare"),
   PAUSE("GET", "pause"),
   SET_PAUSE("POST", "pause"),
+ PARTIALS("GET", "partials"),
+ SET_PARTIALS("POST", "partials"),
   CLEAR_ALARMS("POST", "alarms/clear"),
   REQUIRE_TOTALS("POST", "totals/require"),
   WAIVE_TOTALS("POST", "totals/waive"),
@@ -179,7 +181,7 @@ public enum Endpoint {
       case REQUIRE_TOTALS, WAIVE_TOTALS -> true;
       case VOUCH, VOUCH_FOR_CLOCKS, ACCEPT_LOSS, COUNT_FUNDS -> true;
       case PUBLISH_CALENDAR, PUBLISH_TOLERANCES, LIST_INSTRUMENTS -> true;
-      case PAUSE, SET_PAUSE, SET_APPROVAL_RULE -> true;
+      case PAUSE, SET_PAUSE, PARTIALS, SET_PARTIALS, SET_APPROVAL_RULE -> true;
       case REBUILD, SUSPENSE, ALLOCATE, DECIDE_HELD -> true;
       case ADD_CARD, ADD_CARDS, REVOKE_CARDS, ROTATE_CARD, RETIRE_CARDS -> true;
       case UPGRADE, SWITCH, UNSTAGE -> true;
@@ -197,7 +199,7 @@ public enum Endpoint {
       case OPEN_BATCH, INSTRUCT_BATCH, CLAIM_BATCH, MOVE_BATCH, ISSUE_BATCH, REDEEM_BATCH ->
           RequestOrder.Kind.WRITE;
       case CANCEL, HOLD, RELEASE, PRIORITISE -> RequestOrder.Kind.WRITE;
-      case REVOKE_CREDENTIAL, SUSPEND, DRAIN, RESUME, CLEAR_ALARMS, SET_PAUSE ->
+      case REVOKE_CREDENTIAL, SUSPEND, DRAIN, RESUME, CLEAR_ALARMS, SET_PAUSE, SET_PARTIALS ->
           RequestOrder.Kind.WRITE;
       default -> method.equals("GET") ? RequestOrder.Kind.READ : RequestOrder.Kind.ALONE;
     };
@@ -252,9 +254,10 @@ public enum Endpoint {
       case DRAIN -> List.of("drain_revision");
       case RESUME -> List.of("suspension_revision", "drain_revision");
       case CLEAR_ALARMS -> List.of("alarm_revision");
-      case PAUSE -> List.of("account");
+      case PAUSE, PARTIALS -> List.of("account");
       case SUSPENSE -> List.of("cursor");
       case SET_PAUSE -> List.of("pause_revision");
+ case SET_PARTIALS -> List.of("partials_revision");
       case REQUIRE_TOTALS, WAIVE_TOTALS -> List.of("totals_revision");
       case HOLD, RELEASE -> List.of("client", "hold_revision");
       case OPEN_INSTRUCTIONS ->
