@@ -36,6 +36,7 @@ final class Outbox {
 
   private final IntConsumer onGrowth;
   private final Consumer<Outbox> onUnchecked;
+  private final Runnable fillBlanks;
   private ByteWriter bytes = new ByteWriter();
 
   /** The first is empty, and stands for the beginning. */
@@ -51,7 +52,9 @@ final class Outbox {
   /** Acknowledged messages at the front, removed in bulk. */
   private final CheckedNumber spent = new CheckedNumber();
 
-  Outbox(IntConsumer onGrowth, Consumer<Outbox> onUnchecked) {
+  /** {@code fillBlanks} completes the messages that have been added. */
+  Outbox(IntConsumer onGrowth, Consumer<Outbox> onUnchecked, Runnable fillBlanks) {
+    this.fillBlanks = fillBlanks;
     this.onUnchecked = onUnchecked;
     this.onGrowth = onGrowth;
   }
@@ -81,6 +84,15 @@ final class Outbox {
     return bytes;
   }
 
+  /** Where the last message ends in {@link #array}. */
+  int end() {
+    return bytes.size();
+  }
+
+  byte[] array() {
+    return bytes.array();
+  }
+
   void add(Message message) {
     MessageCodec.write(message, next());
   }
@@ -93,6 +105,7 @@ final class Outbox {
     if (checked == count.asInt()) {
       return;
     }
+    fillBlanks.run();
     if (++lastRun * WIDTH == runs.length) {
       runs = Arrays.copyOf(runs, 2 * runs.length);
     }
@@ -154,6 +167,7 @@ final class Outbox {
   }
 
   void drop(int oldest) {
+    fillBlanks.run();
     onGrowth.accept(-oldest);
     spent.add(oldest);
     if (spent.asInt() == count.asInt()) {

@@ -16,7 +16,6 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Kind;
-import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Secret;
@@ -113,11 +112,11 @@ public final class Descent {
     ascent.stopIfFull(holder);
     if (holder instanceof Child child) {
       // A seal goes one hop, and only the ledger that matched the lock makes one.
-      Seal seal =
-          payer == HolderCode.ABOVE
-              ? Seal.NONE
-              : bookkeeper.seal(expect, child, Seals.OF_LOCKED, payer);
-      child.link.sendLocked(tree, expect.hash(), cutoffMillis, proof.bits(), seal.bits());
+      if (payer != HolderCode.ABOVE && bookkeeper.makesSeals()) {
+        child.link.sendLocked(expect.subject(child.code(), Seals.OF_LOCKED), proof, payer);
+      } else {
+        child.link.sendLocked(tree, expect.hash(), cutoffMillis, proof);
+      }
     } else {
       holders.tell(holder, new Message.Locked(tree, expect.attempt(), proof));
     }
@@ -144,8 +143,8 @@ public final class Descent {
   }
 
   /** The venue settles a match. The payer first, so that no total is ever above what was issued. */
-  public void settle(OpenRecord match, Secret secret, Receipt.@Nullable Decision decision) {
-    OpenRecord payment = records.paymentOf(match);
+  public void settle(
+      OpenRecord match, OpenRecord payment, Secret secret, Receipt.@Nullable Decision decision) {
     Cause.Proof proof = new Cause.Proof(match.hash(), secret);
     int payer = holders.codeOf(payment);
     settle(payment, proof, Seal.NONE, holders.codeOf(match), decision);
@@ -170,15 +169,7 @@ public final class Descent {
   }
 
   /** What a root leaves with the other, about the attempt that pays this receiver. */
-  public Memo memoOf(OpenRecord payment, OpenRecord receiver) {
-    return gate.isRoot()
-        ? context
-            .seals()
-            .memo(
-                payment.attempt(),
-                receiver.leg(),
-                holders.codeOf(payment),
-                holders.codeOf(receiver))
-        : Memo.NONE;
+  public Seals.Match memoOf(OpenRecord payment, OpenRecord receiver) {
+    return new Seals.Match(receiver.leg(), holders.codeOf(payment), holders.codeOf(receiver));
   }
 }
