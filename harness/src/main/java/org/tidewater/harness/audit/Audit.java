@@ -99,6 +99,8 @@ public final class Audit {
                 + seller
                 + " and the buyer's is "
                 + buyer);
+      } else if (excessOfSales(index) == 0 && delivered(index, TradeSide.SELLER) != delivered(index, TradeSide.BUYER)) {
+        check.fail("%s: the seller is told that %d have settled, and the buyer %d".formatted(workload.trades().id(index), delivered(index, TradeSide.SELLER), delivered(index, TradeSide.BUYER)));
       } else if (answers.isContradicted(index)) {
         check.fail(workload.trades().id(index) + ": one party was given two different answers");
       }
@@ -121,7 +123,11 @@ public final class Audit {
         : index;
   }
 
-  private Check told(LongPredicate excused) {
+  private long delivered(int trade, TradeSide party) {
+ return answers.delivered(workload.trades(), trade, party);
+ }
+
+ private Check told(LongPredicate excused) {
     Check check = new Check("every party was told by the deadline");
     long late = 0;
     TradeSide[] parties = TradeSide.values();
@@ -165,13 +171,11 @@ public final class Audit {
           }
           for (int index : sales.getOrDefault(name, NONE)) {
             Trade trade = trades.get(index);
-            expected.merge(trade.sellerShares(), -trade.quantity(), Long::sum);
-            expected.merge(trade.sellerCash(), trade.amount(), Long::sum);
+            expected.merge(trade.sellerShares(), -delivered(index, TradeSide.SELLER), Long::sum); expected.merge(trade.sellerCash(), answers.paid(trades, index, TradeSide.SELLER), Long::sum);
           }
           for (int index : purchases.getOrDefault(name, NONE)) {
             Trade trade = trades.get(index);
-            expected.merge(trade.buyerShares(), trade.quantity(), Long::sum);
-            expected.merge(trade.buyerCash(), -trade.amount(), Long::sum);
+            expected.merge(trade.buyerShares(), delivered(index, TradeSide.BUYER), Long::sum); expected.merge(trade.buyerCash(), -answers.paid(trades, index, TradeSide.BUYER), Long::sum);
           }
           check.compare(expected, Holding.tableOf(ledger.holdings()), AssetPosition::toString);
         });
@@ -180,7 +184,7 @@ public final class Audit {
 
   private IntStream settled(TradeSide party) {
     return IntStream.range(0, workload.trades().size())
-        .filter(index -> answers.isSettled(index, party));
+        .filter(index -> delivered(index, party) > 0);
   }
 
   private Map<LedgerName, int[]> byLedger(IntStream indexes, IntToLongFunction key) {

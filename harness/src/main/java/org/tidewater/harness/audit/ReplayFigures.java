@@ -1,5 +1,6 @@
 package org.tidewater.harness.audit;
 
+import org.tidewater.harness.replay.TradeSide;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.tidewater.harness.replay.FinalAnswers;
@@ -10,6 +11,8 @@ import org.tidewater.harness.workload.Trades;
  * How well a replay went.
  *
  * @param expired trades that the ideal settler settles, and that were taken and then expired
+ * @param partly trades of which only some parts settled
+ * @param percentOfValue of all trades, with the parts
  * @param firstMillis the earliest buyer's time of a trade that settled
  * @param lastMillis when the last settlement was told
  * @param waits of the trades that could have settled at once, whether or not they did
@@ -19,7 +22,7 @@ public record ReplayFigures(
     int trades,
     int settled,
     int ideal,
-    int expired,
+    int expired, int partly, double percentOfValue,
     long firstMillis,
     long lastMillis,
     WaitTimes waits,
@@ -39,6 +42,8 @@ public record ReplayFigures(
                 .filter(ideal::settles)
                 .filter(answers::isRefunded)
                 .count(),
+        (int) IntStream.range(0, trades.size()).filter(answers::isPartlySettled).count(),
+        100 * IntStream.range(0, trades.size()).mapToDouble(trade -> answers.paid(trades, trade, TradeSide.SELLER)).sum() / Math.max(1, IntStream.range(0, trades.size()).mapToDouble(trades::amount).sum()),
         first,
         last,
         new WaitTimes(trades, answers, ideal::settlesAtOnce),

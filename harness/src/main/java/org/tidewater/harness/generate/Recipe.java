@@ -44,7 +44,8 @@ public enum Recipe {
   THIN_MARKET(200, 20, "random trades among accounts that are often short"),
   OVERSOLD(200, 20, "one account sells far more than it buys"),
   DECLINED(200, 20, "a buyer is short just as its seller locks, so the attempt is retried"),
-  GRIDLOCK(200, 20, "rings in which each party waits for the next one's cash");
+  THIN_CASH(950, 20, "uneven trades through dealers, with little more cash than each needs net"),
+ GRIDLOCK(200, 20, "rings in which each party waits for the next one's cash");
 
   private final int rate;
   private final int seconds;
@@ -123,7 +124,8 @@ public enum Recipe {
       case STARVATION -> new Scarcity(load, random).starvation();
       case TRICKLE -> new Scarcity(load, random).tidyingPace();
       case THIN_MARKET -> new Scarcity(load, random).thinMarket();
-      case OVERSOLD -> new Scarcity(load, random).oversold();
+      case THIN_CASH -> new ThinCash(load, random).generate();
+ case OVERSOLD -> new Scarcity(load, random).oversold();
       case DECLINED -> new Scarcity(load, random).declined();
       case GRIDLOCK -> new Scarcity(load, random).gridlock();
     };

@@ -12,13 +12,15 @@ public enum FinalAnswer {
   REFUNDED,
   REFUSED,
   /** Its ledger lost work while it was open, and nothing moved. */
-  LOST;
+  LOST,
+ PARTLY_SETTLED;
 
-  static FinalAnswer of(InstructionStatus outcome) {
+ static FinalAnswer of(InstructionStatus outcome) {
     return switch (outcome) {
       case SETTLED -> SETTLED;
       case EXPIRED, CANCELLED -> REFUNDED;
       case LOST -> LOST;
+ case PARTLY_SETTLED -> PARTLY_SETTLED;
       default -> throw new IllegalStateException("an instruction ended " + outcome);
     };
   }

@@ -1,5 +1,8 @@
 package org.tidewater.harness.replay;
 
+import java.math.BigInteger;
+import java.util.HashMap;
+import org.tidewater.harness.workload.Trades;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Map;
@@ -13,7 +16,10 @@ public final class FinalAnswers {
   private final long[] millis;
   private final BitSet contradicted = new BitSet();
   private final Map<String, Integer> refusals = new TreeMap<>();
-  private int count;
+  /** By slot, for those that were told that only some had settled. */
+ private final Map<Integer, Long> partQuantities = new HashMap<>();
+
+ private int count;
   private int settled;
   private long putOffs;
 
@@ -40,6 +46,37 @@ public final class FinalAnswers {
   public void refuse(int trade, TradeSide party, String reason, long atMillis) {
     refusals.merge(reason, 1, Integer::sum);
     tell(trade, party, FinalAnswer.REFUSED, atMillis);
+  }
+
+  /** Before it is told {@link FinalAnswer#PARTLY_SETTLED}. */
+  public void tellQuantity(int trade, TradeSide party, long quantity) {
+    if (partQuantities.merge(party.instruction(trade), quantity, (first, _) -> first) != quantity) {
+      contradicted.set(trade);
+    }
+  }
+
+  /** How much of the trade that party was told had settled. */
+  public long delivered(Trades trades, int trade, TradeSide party) {
+    return switch (answer(trade, party)) {
+      case SETTLED -> trades.quantity(trade);
+      case PARTLY_SETTLED -> partQuantities.getOrDefault(party.instruction(trade), 0L);
+      case NONE, REFUNDED, REFUSED, LOST -> 0;
+    };
+  }
+
+  /** The cash that goes with that. */
+  public long paid(Trades trades, int trade, TradeSide party) {
+    if (answer(trade, party) != FinalAnswer.PARTLY_SETTLED) {
+      return answer(trade, party) == FinalAnswer.SETTLED ? trades.amount(trade) : 0;
+    }
+    return BigInteger.valueOf(trades.amount(trade))
+        .multiply(BigInteger.valueOf(delivered(trades, trade, party)))
+        .divide(BigInteger.valueOf(trades.quantity(trade)))
+        .longValueExact();
+  }
+
+  public boolean isPartlySettled(int trade) {
+    return answer(trade, TradeSide.SELLER) == FinalAnswer.PARTLY_SETTLED && answer(trade, TradeSide.BUYER) == FinalAnswer.PARTLY_SETTLED;
   }
 
   void countPutOff() {

@@ -1,5 +1,6 @@
 package org.tidewater.harness.replay;
 
+import org.tidewater.api.json.Outcome;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -93,6 +94,7 @@ public final class Replay implements PreparedReplay {
   private int datedTrades;
   private long dateMillis;
   private int heldTrades;
+ private boolean statesLeastParts;
   private @Nullable DeskAfterLoss desk;
   private Pairing pairing = Pairing.BY_TICKET;
   private long lastStartMillis = Long.MAX_VALUE;
@@ -122,7 +124,7 @@ public final class Replay implements PreparedReplay {
             1_000L * share.drivers() * targets.driven().size() / REQUESTS_A_SECOND,
             share.drivers() * schedule.meanRate() / RATE_A_MILLISECOND);
     clients.follow(targets.driven());
-    job = clients.startJob(outcome -> onOutcome(outcome.reference(), outcome.status()));
+    job = clients.startJob(this::onOutcome);
   }
 
   /**
@@ -137,6 +139,12 @@ public final class Replay implements PreparedReplay {
 
   public Replay paired(Pairing how) {
     pairing = how;
+    return this;
+  }
+
+  /** Whether each trade by name states a sixteenth as its least part, however little that is worth. */
+  public Replay inSmallParts(boolean does) {
+    statesLeastParts = does;
     return this;
   }
 
@@ -338,6 +346,9 @@ public final class Replay implements PreparedReplay {
       builder.settlementDate(Instant.ofEpochMilli(startEpochMillis + dateMillis).toString());
     }
     Catalogue catalogue = trades.catalogue();
+    if (statesLeastParts && goesByName(instruction)) {
+      builder.leastPart(catalogue.asset(trades.sellerShares(trade)), Math.ceilDiv(trades.quantity(trade), 16));
+    }
     return builder
         .leg(catalogue.asset(trades.sellerShares(trade)), trades.quantity(trade), account)
         .against(catalogue.asset(trades.buyerCash(trade)), trades.amount(trade))
@@ -401,8 +412,13 @@ public final class Replay implements PreparedReplay {
     releaseBuyer(trade);
   }
 
-  private void onOutcome(String reference, InstructionStatus status) {
-    int instruction = job.number(reference);
+  private void onOutcome(Outcome outcome) {
+    int instruction = job.number(outcome.reference());
+    InstructionStatus status = outcome.status();
+    if (status == InstructionStatus.PARTLY_SETTLED) {
+      long quantity = Long.parseLong(requireNonNull(outcome.parts()).settledQuantity());
+      mailbox.add(() -> answers.tellQuantity(TradeSide.tradeOf(instruction), TradeSide.of(instruction), quantity));
+    }
     boolean mayBeLost = desk != null && desk.sends(instruction);
     if (status == InstructionStatus.IRREGULAR || (status == InstructionStatus.LOST && !mayBeLost)) {
       throw new IllegalStateException(

@@ -1,5 +1,7 @@
 package org.tidewater.rigs.bench;
 
+import org.tidewater.network.topology.LedgerKind;
+import org.tidewater.api.json.PauseSettings;
 import static java.util.Objects.requireNonNull;
 import static org.tidewater.network.client.Parallel.result;
 
@@ -76,6 +78,11 @@ public final class Bench {
     default void takeOver(Clients clients) {}
   }
 
+  /** What each institution's operator sets, and whether desks state their least parts. */
+  record Liquidity(boolean hasParts, boolean hasSmallParts, boolean hasPause) {
+    static final Liquidity USUAL = new Liquidity(false, false, true);
+  }
+
   private record Replayed(
       FinalAnswers answers, CpuMeter cpu, String faults, List<TimedRead> readings) {}
 
@@ -88,6 +95,7 @@ public final class Bench {
   private final Queue<String> printed = new ConcurrentLinkedQueue<>();
   private Sender sender;
   private long dueMillis;
+ private Liquidity liquidity = Liquidity.USUAL;
   private Pairing pairing = Pairing.BY_TICKET;
   private Instant stepStart = Instant.now();
 
@@ -113,6 +121,21 @@ public final class Bench {
     pairing = how;
   }
 
+  void choose(Liquidity settings) {
+    liquidity = settings;
+  }
+
+  private void applyLiquidity(Clients clients) {
+    for (LedgerName ledger : workload.topology().names(LedgerKind.INSTITUTION)) {
+      if (liquidity.hasParts()) {
+        clients.of(ledger).operator().setPartials(null, true).join();
+      }
+      if (!liquidity.hasPause()) {
+        clients.of(ledger).operator().setPause(null, PauseSettings.Policy.OFF).join();
+      }
+    }
+  }
+
   /** Gives every trade of the workload a settlement date at this time, from which its wait runs. */
   void dueAt(Duration time) {
     dueMillis = time.toMillis();
@@ -122,7 +145,7 @@ public final class Bench {
   private PreparedReplay prepareHere(List<Trade> trades, Clients clients) {
     boolean dated = dueMillis > 0 && trades == workload.trades();
     return new Replay(workload.topology(), trades, clients)
-        .paired(pairing)
+        .paired(pairing).inSmallParts(liquidity.hasSmallParts() && trades == workload.trades())
         .datingFirst(dated ? trades.size() : 0, dueMillis);
   }
 
@@ -218,6 +241,7 @@ public final class Bench {
                 })
             .run(warmUp, out);
         done("Warmed up");
+ applyLiquidity(clients);
         sender.takeOver(clients);
         replayed = replay(replay, clients, local, scenario, nodeFigures);
       }
