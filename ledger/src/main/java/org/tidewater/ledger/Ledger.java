@@ -37,6 +37,7 @@ import org.tidewater.ledger.context.TotalsRule;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.liquidity.PausePolicies;
+import org.tidewater.ledger.liquidity.Pauses;
 import org.tidewater.ledger.listing.LockLister;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.oversight.Proposals;
@@ -375,6 +376,11 @@ public final class Ledger implements StateMachine {
   }
 
   @Override
+  public Pauses.WhenAllShort pausesWhenAllShort(@Nullable AccountPath account) {
+    return parts.parties.allocator().pauses().whenAllShort(account);
+  }
+
+  @Override
   public PartialPolicies partialPolicies() {
     return parts.parties.partialPolicies();
   }
@@ -412,11 +418,13 @@ public final class Ledger implements StateMachine {
       return explain(client, brief, viewer);
     }
     Instruction whole = parts.reception.lookUp(client, brief.reference(), Abridgement.NONE);
-    if (whole != null && Objects.equals(whole.hash(), brief.hash())) {
+    if (whole == null || !viewer.covers(whole.order())) {
+      return null;
+    } else if (Objects.equals(whole.hash(), brief.hash())) {
       return explain(client, brief.withOrder(whole.order()), viewer);
     }
     // One by name changes its hash as it is matched or amended.
-    return whole != null && brief.match() != null && !brief.status().isFinal()
+    return brief.match() != null && !brief.status().isFinal()
         ? explain(client, whole, viewer)
         : null;
   }

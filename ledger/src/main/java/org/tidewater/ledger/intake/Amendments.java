@@ -10,6 +10,7 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.OrderCodec;
+import org.tidewater.ledger.command.Reallocation;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
@@ -88,7 +89,7 @@ public record Amendments(
     InstructionRow old = requireNonNull(table.find(request.client(), request.reference()));
     revocations.placeHolds(old);
     Order.Settle before = old.order();
-    int original = before.amendment() == 0 ? OrderCodec.contentOf(before) : old.original();
+    int original = before.amendment() == 0 ? Reallocation.firstContentOf(before) : old.original();
     HoldState hold = order.held() ? old.hold().heldBy(sender) : old.hold();
     Revision seen = order.remarks().priorityRevision();
     boolean setsPriority = seen.equals(Revision.ANY) || seen.equals(old.priorityRevision());

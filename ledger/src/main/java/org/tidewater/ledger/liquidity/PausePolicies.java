@@ -21,12 +21,12 @@ public final class PausePolicies extends SubtreeSettings<PausePolicy> {
     return change(change.subtree(), change.policy(), change.revision(), book);
   }
 
-  /** A block takes the strictest of its accounts'. */
+  /** A block takes the longest pause of its accounts'. */
   PausePolicy of(ResolvedLeg stake) {
     PausePolicy strictest = isEmpty() ? PausePolicy.FULL : PausePolicy.OFF;
     for (int share = 0; strictest != PausePolicy.FULL && share < stake.shares(); share++) {
       PausePolicy policy = of(stake.account(share).path());
-      strictest = policy.compareTo(strictest) < 0 ? policy : strictest;
+      strictest = policy.mostMillis() > strictest.mostMillis() ? policy : strictest;
     }
     return strictest;
   }

@@ -46,6 +46,7 @@ public record Action(
     PUBLISH,
     /** Nobody's doing: an instruction was still open at a business day's cut-off. */
     MISS_CUT_OFF,
-    SET_PARTIALS
+    SET_PARTIALS,
+    REALLOCATE
   }
 }

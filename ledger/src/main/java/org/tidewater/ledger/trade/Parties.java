@@ -44,6 +44,7 @@ import org.tidewater.ledger.intake.Controls;
 import org.tidewater.ledger.intake.Dispatch;
 import org.tidewater.ledger.intake.Intake;
 import org.tidewater.ledger.intake.PastRefusals;
+import org.tidewater.ledger.intake.Reallocations;
 import org.tidewater.ledger.intake.Reception;
 import org.tidewater.ledger.intake.References;
 import org.tidewater.ledger.intake.Vetting;
@@ -153,7 +154,7 @@ public final class Parties {
     // What an instruction may wait for. The order of the sweeps is part of a snapshot.
     allocator =
         new Allocator(
-            context, book, new InstructionClaimants(context, table, driver), credentials::hasDesks);
+            context, book, new InstructionClaimants(context, table, driver), credentials.desks());
     readiness = new Readiness(context, lag, allocator);
     Pacer pacer =
         new Pacer(
@@ -263,13 +264,25 @@ public final class Parties {
             departures);
     advance = driver::advance;
     Changes changes =
-        new Changes(context, timers, footprint, allocator, readiness, naming, revocations, driver);
+        new Changes(
+            context,
+            book,
+            timers,
+            footprint,
+            dues,
+            allocator,
+            readiness,
+            naming,
+            revocations,
+            driver);
 
     // Requests.
     PastRefusals refusals = new PastRefusals(archive);
     Amendments amendments =
         new Amendments(table, days, naming, revocations, arrivals, departures, driver, refusals);
-    References references = new References(context, archive, table, views, refusals, amendments);
+    Reallocations reallocations = new Reallocations(table, changes, partials.policies());
+    References references =
+        new References(context, archive, table, views, refusals, amendments, reallocations);
     Vetting vetting =
         new Vetting(
             context, book, archive, credentials, table, footprint, parents, pacer, days, naming);
@@ -300,6 +313,7 @@ public final class Parties {
             claims,
             refusals,
             amendments,
+            reallocations,
             credentials,
             oversight);
     Controls controls =

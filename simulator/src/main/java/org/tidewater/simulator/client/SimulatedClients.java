@@ -15,9 +15,11 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reallocation;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.ledger.view.OpenInstructions;
@@ -156,6 +158,19 @@ public final class SimulatedClients {
   public void amend(SimulatedParty party, Order.Settle amendment) {
     party.amending(amendment);
     follow(party, callFor(party, () -> amendment, PATIENCE_MILLIS)::start);
+  }
+
+  /** Asks for other accounts on the terms that it knows of, as soon as it has been accepted. */
+  public void reallocate(
+      SimulatedParty party, int number, @Nullable Split securities, @Nullable Split cash) {
+    follow(
+        party,
+        dueMillis -> {
+          Order.Settle next =
+              Reallocation.of((Order.Settle) party.order(), number, securities, cash);
+          party.reallocating(next);
+          callFor(party, () -> next, PATIENCE_MILLIS).start(dueMillis);
+        });
   }
 
   private SimulatedCall callFor(SimulatedParty party, Supplier<Order> order, long patienceMillis) {
