@@ -1,5 +1,7 @@
 package org.tidewater.ledger.recovery;
 
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.ledger.command.PartRule;
 import static java.util.Objects.requireNonNull;
 
 import java.util.EnumMap;
@@ -120,7 +122,37 @@ record OldRequest(
         : null;
   }
 
-  /** Whether no other instruction can have had its {@link #hash}. A ticket may change hands. */
+    /** This part, of the size that one of its legs shows. Null if its cash fits several sizes. */
+  @Nullable OldRequest sizedBy(Leg found) {
+    if (part != 0 || lacking.size() != 2) {
+      return this;
+    }
+    long quantity = unitsIn(Tree.SECURITIES);
+    long amount = unitsIn(Tree.CASH);
+    long units = found.amount().units();
+    long step =
+        found.tree() == Tree.CASH ? PartRule.onlyUnitsWorth(units, amount, quantity) : units;
+    long cash = PartRule.shareOf(amount, step, quantity);
+    if (cash == 0) {
+      return null;
+    }
+    Map<Direction, Leg> legs = new EnumMap<>(lacking);
+    legs.replaceAll(
+        (_, leg) ->
+            leg.tree() == found.tree()
+                ? found
+                : new Leg(leg.asset(), new Amount(leg.tree() == Tree.CASH ? cash : step)));
+    return new OldRequest(client, reference, order, own, hash, legs, lastCutoff, part);
+  }
+
+  private long unitsIn(Tree tree) {
+    return lacking.values().stream()
+        .filter(leg -> leg.tree() == tree)
+        .mapToLong(leg -> leg.amount().units())
+        .sum();
+  }
+
+/** Whether no other instruction can have had its {@link #hash}. A ticket may change hands. */
   boolean ownsItsHash() {
     return order.byName() != null
         || order.holdsSecret()

@@ -251,7 +251,18 @@ public record Traces(
     if (part == null || (half != null && !half.isPart())) {
       return seeksOfWhole(old, half);
     }
+        OldRequest sized = half == null ? null : part.sizedBy(half.legs().getFirst().leg());
+    if (half != null && sized != null) {
+      // A root that has lost the other leg learns its amount only from those who seek it by hash.
+      return seeks(
+              sized,
+              half.hash(),
+              direction ->
+                  sized.mayPayAnotherAmount(direction) ? Knows.HASH : Knows.HASH_AND_AMOUNT)
+          .toList();
+    }
     Stream<Message.Seek> ofPart = seeks(part, offerOf(part), _ -> Knows.OFFER);
+
     return (old.isPart() || half != null
             ? ofPart
             : Stream.concat(seeksOfWhole(old, null).stream(), ofPart))
