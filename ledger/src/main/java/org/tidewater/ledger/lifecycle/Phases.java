@@ -52,14 +52,20 @@ public record Phases(
     if (row.isOpen() && !row.hasLock()) {
       reviewTerms(row);
     }
-    Phase next = imposed(row);
+        Phase next = imposed(row);
+    // Only now are its blockers the same on a replica that has restored them.
+    if (row.isOpen() && !row.hasLock() && partials.review(row)) {
+      enter(row, Phase.DUE);
+      partials.begin(row);
+      next = imposed(row);
+    }
     do {
       enter(row, next);
       next = step(row);
     } while (next != row.phase());
   }
 
-  /** Its scale, its guess, its pairing and its parts. An attempt that has a lock keeps them all. */
+  /** Its scale, its guess and its pairing. An attempt that has a lock keeps them all. */
   private void reviewTerms(InstructionRow row) {
     if (rescaling.reviewBlocker(row)) {
       rescaling.advance(row);
@@ -70,10 +76,7 @@ public record Phases(
     if (row.pairing() == Pairing.PAIRED && imposed(row) == Phase.ENDING) {
       naming.awaitAnswer(row);
     }
-    if (partials.review(row)) {
-      enter(row, Phase.DUE);
-      partials.begin(row);
-    }
+    
   }
 
   public void resume(InstructionRow row) {

@@ -1,7 +1,5 @@
 package org.tidewater.ledger.recovery;
 
-import org.tidewater.protocol.value.Amount;
-import org.tidewater.ledger.command.PartRule;
 import static java.util.Objects.requireNonNull;
 
 import java.util.EnumMap;
@@ -25,6 +23,8 @@ import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Hasher;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.ledger.command.PartRule;
+import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
 
@@ -122,26 +122,28 @@ record OldRequest(
         : null;
   }
 
-    /** This part, of the size that one of its legs shows. Null if its cash fits several sizes. */
+    /**
+   * This part, of the size that one of its legs shows. Null if that is cash which fits several
+   * sizes, or a buyer's, who knows the price only to within a tolerance.
+   */
   @Nullable OldRequest sizedBy(Leg found) {
     if (part != 0 || lacking.size() != 2) {
       return this;
     }
     long quantity = unitsIn(Tree.SECURITIES);
     long amount = unitsIn(Tree.CASH);
-    long units = found.amount().units();
-    long step =
-        found.tree() == Tree.CASH ? PartRule.onlyUnitsWorth(units, amount, quantity) : units;
-    long cash = PartRule.shareOf(amount, step, quantity);
-    if (cash == 0) {
+    long step = found.amount().units();
+    if (found.tree() == Tree.CASH) {
+      step = order.mayBid() ? 0 : PartRule.onlyUnitsWorth(step, amount, quantity);
+    }
+        if (step == 0) {
       return null;
     }
+    long cash = Math.max(1, PartRule.shareOf(amount, step, quantity));
+
+    Amount lacked = new Amount(found.tree() == Tree.CASH ? step : cash);
     Map<Direction, Leg> legs = new EnumMap<>(lacking);
-    legs.replaceAll(
-        (_, leg) ->
-            leg.tree() == found.tree()
-                ? found
-                : new Leg(leg.asset(), new Amount(leg.tree() == Tree.CASH ? cash : step)));
+    legs.replaceAll((_, leg) -> leg.tree() == found.tree() ? found : new Leg(leg.asset(), lacked));
     return new OldRequest(client, reference, order, own, hash, legs, lastCutoff, part);
   }
 

@@ -1,6 +1,7 @@
 package org.tidewater.ledger.recovery;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
 import java.util.Objects;
@@ -251,23 +252,25 @@ public record Traces(
     if (part == null || (half != null && !half.isPart())) {
       return seeksOfWhole(old, half);
     }
-        OldRequest sized = half == null ? null : part.sizedBy(half.legs().getFirst().leg());
-    if (half != null && sized != null) {
-      // A root that has lost the other leg learns its amount only from those who seek it by hash.
-      return seeks(
-              sized,
-              half.hash(),
-              direction ->
-                  sized.mayPayAnotherAmount(direction) ? Knows.HASH : Knows.HASH_AND_AMOUNT)
-          .toList();
+        if (half != null) {
+      return seeksOfHalfAPart(part, half);
     }
     Stream<Message.Seek> ofPart = seeks(part, offerOf(part), _ -> Knows.OFFER);
-
-    return (old.isPart() || half != null
-            ? ofPart
-            : Stream.concat(seeksOfWhole(old, null).stream(), ofPart))
+    return (old.isPart() ? ofPart : Stream.concat(seeksOfWhole(old, null).stream(), ofPart))
         .toList();
   }
+
+  /** A root that has lost the other leg learns its amount only from those who seek it by hash. */
+  private static List<Message.Seek> seeksOfHalfAPart(OldRequest part, Legs half) {
+    OldRequest sized = part.sizedBy(half.legs().getFirst().leg());
+    Function<Direction, Knows> knows =
+        direction ->
+            sized == null || sized.mayPayAnotherAmount(direction)
+                ? Knows.HASH
+                : Knows.HASH_AND_AMOUNT;
+    return seeks(requireNonNullElse(sized, part), half.hash(), knows).toList();
+  }
+
 
   /** One by name that has no match may have settled by its guess, or through its offer. */
   private List<Message.Seek> seeksOfWhole(OldRequest old, @Nullable Legs half) {

@@ -46,15 +46,15 @@ public final class PartsJudge {
       return List.of(sale, purchase);
     }
 
-    long quantity() {
+    public long quantity() {
       return requireNonNull(orderOf(sale).securities()).units();
     }
 
-    long amount() {
+    public long amount() {
       return requireNonNull(orderOf(sale).cash()).units();
     }
 
-    long step() {
+    public long step() {
       return Math.max(Math.max(leastOf(sale), leastOf(purchase)), Math.ceilDiv(quantity(), amount()));
     }
 

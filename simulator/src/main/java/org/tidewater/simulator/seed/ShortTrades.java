@@ -1,5 +1,7 @@
 package org.tidewater.simulator.seed;
 
+import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.protocol.value.Amount;
 import java.util.ArrayList;
@@ -158,11 +160,31 @@ final class ShortTrades {
       trail.takeNewProfile(firm, cluster.books(firm).loss().epoch());
     }
     dice.shuffled(sides().filter(side -> trail.epochOf(side.ledger()) != 0).toList()).forEach(this::claim);
-    operators.attendTo(trail::isAnswered);
+        operators.attendTo(() -> {
+      stateLostSteps();
+      return trail.isAnswered();
+    });
     operators.demandEmptySuspense(_ -> false);
     operators.clearAlarms();
     finish();
   }
+
+  /** Where cash does not show the size of a first part, an operator asks the two desks. */
+  private void stateLostSteps() {
+    LedgerName depository = new LedgerName(TopologyBuilder.DEPOSITORY);
+    if (!cluster.isWhole()) {
+      return;
+    }
+    for (Rebuild.Held held : cluster.books(depository).rebuild().held()) {
+      for (Trade trade : trades) {
+        Leg whole = new Leg(SHARES, new Amount(trade.quantity()));
+        if (held.isSought() && held.saidSettled() && whole.equals(held.leg()) && trade.amount() < 2 * trade.quantity()) {
+          trail.operate(depository, new Clearing.StateLeg(held.hash(), new Leg(SHARES, new Amount(trade.step()))));
+        }
+      }
+    }
+  }
+
 
   private void open(boolean hasDates) {
     simulation.boot();
