@@ -63,7 +63,10 @@ class InstructionFieldsTest {
           .block(CASH, new TreeMap<>(Map.of("cash/a", 100_00L, "cash/b", 200_00L)))
           .build();
 
-  static final List<InstructionRequest> REQUESTS = List.of(PLAIN, BLOCK);
+  private static final InstructionRequest DIVISIBLE =
+      PLAIN.with(InstructionField.WHOLE, null).with(InstructionField.LEAST_PART, "3");
+
+  static final List<InstructionRequest> REQUESTS = List.of(PLAIN, BLOCK, DIVISIBLE);
 
   private static InstructionRequest.Builder purchase() {
     Ticket ticket =
@@ -86,6 +89,7 @@ class InstructionFieldsTest {
         .allegement("12")
         .amendment(3)
         .reallocation(2)
+        .whole(true)
         .accruedInterest(CASH, 12_34);
   }
 
@@ -150,6 +154,8 @@ class InstructionFieldsTest {
   void throughRows() {
     assertThat(InstructionRows.read(ByteBuffer.wrap(InstructionRows.write(List.of(PLAIN)))))
         .containsExactly(PLAIN);
+    assertThat(InstructionRows.read(ByteBuffer.wrap(InstructionRows.write(List.of(DIVISIBLE)))))
+        .containsExactly(DIVISIBLE);
     assertThat(InstructionRows.write(REQUESTS)).as("a block goes as JSON").isNull();
   }
 
@@ -157,6 +163,8 @@ class InstructionFieldsTest {
   void throughCsv() {
     String header = given(PLAIN).stream().map(InstructionField::title).collect(joining(","));
     assertThat(read(header + "\n" + row(PLAIN) + "\n")).isEqualTo(PLAIN);
+    assertThat(read(header.replace("whole", "least_part") + "\n" + row(DIVISIBLE) + "\n"))
+        .isEqualTo(DIVISIBLE);
 
     StringBuilder block = new StringBuilder(header + ",block\n");
     for (int place = 0; place < 2; place++) {

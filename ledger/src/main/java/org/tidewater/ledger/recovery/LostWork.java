@@ -72,8 +72,8 @@ public final class LostWork implements OldWork {
   /** The numbers of those that have no outcome yet. It follows from their rows. */
   private final NavigableSet<Long> open = new TreeSet<>();
 
-  /** The same, by the offer of the part that each may seek. Its row goes by another hash. */
-  private final Map<HashLock, Long> byNextPart = new TreeMap<>();
+    /** The same, by the mark of the part that each may seek. Its row goes by another hash. */
+  private final Map<Long, Long> byNextPart = new TreeMap<>();
 
   private Owed owed = Owed.NOTHING;
 
@@ -154,14 +154,13 @@ public final class LostWork implements OldWork {
   @Override
   public void add(InstructionRow row) {
     open.add(table.enrol(row));
-    Optional.ofNullable(traces.offerOfNextPart(row))
-        .ifPresent(offer -> byNextPart.put(offer, row.number()));
+    traces.versionOfNextPart(row).ifPresent(version -> byNextPart.put(version, row.number()));
   }
 
   @Override
   public void remove(InstructionRow row) {
     open.remove(row.number());
-    Optional.ofNullable(traces.offerOfNextPart(row)).ifPresent(byNextPart::remove);
+    traces.versionOfNextPart(row).ifPresent(byNextPart::remove);
   }
 
   /** A rebuild has dropped every record, and will begin anew with each counterparty. */
@@ -196,7 +195,9 @@ public final class LostWork implements OldWork {
         .filter(InstructionRow::predatesLoss)
         .toList()
         .forEach(driver::advance);
-    Optional.ofNullable(byNextPart.get(hash)).map(table::get).ifPresent(driver::advance);
+    for (long version : traces.versionsOf(hash)) {
+      Optional.ofNullable(byNextPart.get(version)).map(table::get).ifPresent(driver::advance);
+    }
   }
 
   /** For legs that nobody sought. An instruction by name may not know its hash yet. */

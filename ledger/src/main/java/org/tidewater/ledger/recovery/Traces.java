@@ -1,5 +1,6 @@
 package org.tidewater.ledger.recovery;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -231,19 +232,27 @@ public record Traces(
         requireNonNull(old.own()), old.order().holdsSecret(), part, context.hasher());
   }
 
-  /** The offer under which a row seeks a part, or would. Null if it seeks none that way. */
-  @Nullable HashLock offerOfNextPart(InstructionRow row) {
+    /** The versions of the marks that news of an offer, or of the legs under a hash, is about. */
+  List<Long> versionsOf(HashLock hash) {
+    return Stream.concat(
+            Stream.of(Mark.of(hash, 0)), suspense.legsUnder(hash).stream().map(suspense.marks()::markIn))
+        .map(Mark::version)
+        .distinct()
+        .toList();
+  }
+
+  /** That of the mark by which a row seeks a part, or would, if it seeks one that way. */
+  Optional<Long> versionOfNextPart(InstructionRow row) {
     boolean seeksOne =
         row.isByName()
             && row.kind() == Kind.TRADE
             && !(row.isInParts() && row.division().isAgreed());
-    return seeksOne
-        ? PartKey.offerOf(
-            row.ownSecret(),
-            row.holdsSecret(),
-            Math.max(0, OldRequest.partOf(row)),
-            context.hasher())
-        : null;
+        if (!seeksOne) {
+      return Optional.empty();
+    }
+    int part = Math.max(0, OldRequest.partOf(row));
+    HashLock offer = PartKey.offerOf(row.ownSecret(), row.holdsSecret(), part, context.hasher());
+    return Optional.of(Mark.of(offer, 0).version());
   }
 
   /** Rule 5: parts settle in order, so it seeks each only once it has the one before. */

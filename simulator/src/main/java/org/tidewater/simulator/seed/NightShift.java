@@ -61,6 +61,8 @@ final class NightShift {
   private final boolean handsLegsDown;
 
   private final Map<LedgerName, Integer> waitedMillis = new HashMap<>();
+  private Runnable chore = () -> {};
+
 
   NightShift(Simulation simulation, PaperTrail clients, boolean handsLegsDown) {
     this.handsLegsDown = handsLegsDown;
@@ -69,8 +71,14 @@ final class NightShift {
     this.clients = clients;
   }
 
-  void workFor(long millis) {
-    for (long left = millis; left > 0; left -= POLL_MILLIS) {
+    /** Something more to do on every round. */
+  void alsoDoes(Runnable work) {
+    chore = work;
+  }
+
+void workFor(long millis) {
+    for (long left = millis; left > 0; left -= POLL_MILLIS) {      chore.run();
+
       cluster
           .topology()
           .names()

@@ -1,5 +1,6 @@
 package org.tidewater.simulator.seed;
 
+import org.tidewater.protocol.value.HashLock;
 import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.command.AccountPath;
@@ -152,7 +153,8 @@ final class ShortTrades {
       simulation.oracle().forgetWhatNeverLeft(victim);
     });
     NightShift operators = new NightShift(simulation, trail, false);
-    operators.workFor(START_MILLIS);
+        operators.alsoDoes(this::stateLostSteps);
+operators.workFor(START_MILLIS);
     simulation.faults().healAll();
     operators.finish();
     simulation.runUntil("all that was in flight is answered", trail::isAnswered);
@@ -160,10 +162,7 @@ final class ShortTrades {
       trail.takeNewProfile(firm, cluster.books(firm).loss().epoch());
     }
     dice.shuffled(sides().filter(side -> trail.epochOf(side.ledger()) != 0).toList()).forEach(this::claim);
-        operators.attendTo(() -> {
-      stateLostSteps();
-      return trail.isAnswered();
-    });
+        operators.attendTo(trail::isAnswered);
     operators.demandEmptySuspense(_ -> false);
     operators.clearAlarms();
     finish();
@@ -178,7 +177,7 @@ final class ShortTrades {
     for (Rebuild.Held held : cluster.books(depository).rebuild().held()) {
       for (Trade trade : trades) {
         Leg whole = new Leg(SHARES, new Amount(trade.quantity()));
-        if (held.isSought() && held.saidSettled() && whole.equals(held.leg()) && trade.amount() < 2 * trade.quantity()) {
+        if (held.isSought() && held.saidSettled() && whole.equals(held.leg()) && isOfAPart(held.hash(), trade) ) {
           trail.operate(depository, new Clearing.StateLeg(held.hash(), new Leg(SHARES, new Amount(trade.step()))));
         }
       }
@@ -186,7 +185,13 @@ final class ShortTrades {
   }
 
 
-  private void open(boolean hasDates) {
+    private boolean isOfAPart(HashLock hash, Trade trade) {
+    return firms.stream()
+        .flatMap(firm -> cluster.books(firm).rebuild().suspense().legsUnder(hash).stream())
+        .anyMatch(found -> found.leg().amount().units() < trade.amount());
+  }
+
+private void open(boolean hasDates) {
     simulation.boot();
     day = (int) (nowMillis() / SettlementDate.DAY_MILLIS);
     for (int place = 0; place < FIRMS.size(); place++) {
