@@ -13,12 +13,14 @@ import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.corporate.CorporateActions;
 import org.tidewater.ledger.feed.Feeds;
 import org.tidewater.ledger.gazette.Publisher;
 import org.tidewater.ledger.liquidity.Allocator;
@@ -43,6 +45,7 @@ public record Dispatch(
     Restrictions restrictions,
     Roster roster,
     Publisher publisher,
+    CorporateActions actions,
     Rebuild rebuild,
     OldClaims claims,
     Counterparties counterparties,
@@ -73,6 +76,7 @@ public record Dispatch(
           new Result.Refused(Refusal.FORBIDDEN, Field.NONE);
       case Command.Restrict restrict -> restrict(restrict);
       case Clearing word -> rebuild.clear(word);
+      case CorporateAction word -> actions.apply(word);
       case Command.RaiseLimit raise -> context.raiseLimit(raise.limit(), raise.value());
       case Command.SetPause change -> allocator.pauses().policies().change(change, book);
       case Command.SetPartials change -> partials.change(change);
@@ -94,6 +98,7 @@ public record Dispatch(
               || refusals.binding(Subject.issue(issue)) != null;
       case Carding.Add add -> counterparties.trusts(add.card()) || refusals.wasRefused(add);
       case Command.Publish change -> context.rulebook().has(change.bulletin());
+      case CorporateAction word -> actions.judge(word) != null;
       default -> false;
     };
   }

@@ -27,6 +27,8 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
 import org.tidewater.ledger.context.Sweeps;
+import org.tidewater.ledger.corporate.CorporateActions;
+import org.tidewater.ledger.corporate.OwnInstructions;
 import org.tidewater.ledger.feed.Feeds;
 import org.tidewater.ledger.funding.InstructionClaimants;
 import org.tidewater.ledger.funding.Readiness;
@@ -43,6 +45,7 @@ import org.tidewater.ledger.intake.Amendments;
 import org.tidewater.ledger.intake.Controls;
 import org.tidewater.ledger.intake.Dispatch;
 import org.tidewater.ledger.intake.Intake;
+import org.tidewater.ledger.intake.OwnDesk;
 import org.tidewater.ledger.intake.PastRefusals;
 import org.tidewater.ledger.intake.Reallocations;
 import org.tidewater.ledger.intake.Reception;
@@ -119,6 +122,7 @@ public final class Parties {
   private final LostWork lostWork;
   private final Precautions precautions;
   private final Feeds feeds;
+  private final CorporateActions actions;
 
   public Parties(
       Context context,
@@ -131,7 +135,8 @@ public final class Parties {
       Restrictions restrictions,
       Roster roster,
       Publisher publisher,
-      Rebuild rebuild) {
+      Rebuild rebuild,
+      Function<OwnInstructions, CorporateActions> newActions) {
     this.context = context;
     this.book = book;
     this.archive = archive;
@@ -318,6 +323,7 @@ public final class Parties {
             oversight);
     Controls controls =
         new Controls(context, table, changes, references, refusals, oversight.proposals());
+    actions = newActions.apply(new OwnDesk(context, archive, table, footprint, arrivals, intake));
     dispatch =
         new Dispatch(
             context,
@@ -328,6 +334,7 @@ public final class Parties {
             restrictions,
             roster,
             publisher,
+            actions,
             rebuild,
             claims,
             counterparties,
@@ -421,6 +428,10 @@ public final class Parties {
 
   public Reception reception() {
     return reception;
+  }
+
+  public CorporateActions actions() {
+    return actions;
   }
 
   public LostWork lostWork() {
