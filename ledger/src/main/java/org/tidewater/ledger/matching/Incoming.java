@@ -228,7 +228,7 @@ final class Incoming implements Counterparties.Listener {
 
   private void onAgreed(Listing issuer) {
     listings.change(issuer, State.MATCHED, issuer.hash());
-    outgoing.repeatAfterMatch(issuer);
+    outgoing.repeatCancel(issuer);
     principals.matched(issuer.holder(), issuer.settling(), issuer.agreed());
   }
 

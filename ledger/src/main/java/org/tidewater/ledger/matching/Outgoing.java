@@ -61,18 +61,15 @@ final class Outgoing {
   /** A note that may have been lost, and those that followed the match. */
   void repeat(Listing own, Owed note) {
     owe(own, note);
-    repeatAfterMatch(own);
+        repeatCancel(own);
+    if (own.state() == State.MATCHED && principals.partOffer(own.holder()) != null) {
+      owe(own, Owed.SPLIT);
+    }
   }
 
-  void repeatAfterMatch(Listing own) {
-    if (own.state() != State.MATCHED) {
-      return;
-    }
-    if (own.cancels()) {
+  void repeatCancel(Listing own) {
+    if (own.cancels() && own.state() == State.MATCHED) {
       owe(own, Owed.CANCEL);
-    }
-    if (principals.partOffer(own.holder()) != null) {
-      owe(own, Owed.SPLIT);
     }
   }
 

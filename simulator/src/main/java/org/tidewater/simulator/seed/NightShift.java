@@ -167,7 +167,7 @@ void workFor(long millis) {
   void attendTo(BooleanSupplier isDone) {
     for (int waited = 0; !isDone.getAsBoolean(); waited += POLL_MILLIS) {
       if (waited > LIMIT_MILLIS) {
-        throw Promise.PROGRESS.broken("some claims never get a final answer");
+        throw Promise.PROGRESS.broken("some claims never get a final answer: " + troubles());
       }
       workFor(POLL_MILLIS);
     }

@@ -1,5 +1,6 @@
 package org.tidewater.simulator.seed;
 
+import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.rebuild.Rebuild;
@@ -153,7 +154,7 @@ final class ShortTrades {
       simulation.oracle().forgetWhatNeverLeft(victim);
     });
     NightShift operators = new NightShift(simulation, trail, false);
-        operators.alsoDoes(this::stateLostSteps);
+        operators.alsoDoes(this::stateLostLegs);
 operators.workFor(START_MILLIS);
     simulation.faults().healAll();
     operators.finish();
@@ -168,13 +169,20 @@ operators.workFor(START_MILLIS);
     finish();
   }
 
-  /** Where cash does not show the size of a first part, an operator asks the two desks. */
-  private void stateLostSteps() {
+  /**
+   * An operator takes the seller's word for cash that is lost, and asks both desks for the size of
+   * a first part that its cash does not show.
+   */
+  private void stateLostLegs() {
     LedgerName depository = new LedgerName(TopologyBuilder.DEPOSITORY);
     if (!cluster.isWhole()) {
       return;
     }
-    for (Rebuild.Held held : cluster.books(depository).rebuild().held()) {
+        LedgerName cashRoot = cluster.topology().route(firms.getFirst(), Tree.CASH).getLast();
+    cluster.books(cashRoot).rebuild().held().stream()
+        .filter(held -> held.isSought() && held.saidSettled() && held.direction() == Direction.IN)
+        .forEach(held -> trail.operate(cashRoot, new Clearing.Decide(held.hash(), true)));
+for (Rebuild.Held held : cluster.books(depository).rebuild().held()) {
       for (Trade trade : trades) {
         Leg whole = new Leg(SHARES, new Amount(trade.quantity()));
         if (held.isSought() && held.saidSettled() && whole.equals(held.leg()) && isOfAPart(held.hash(), trade) ) {
