@@ -134,7 +134,8 @@ final class Keyring {
   }
 
   private @Nullable Key find(int theirGeneration, int ownGeneration) {
-    for (Key key : keys) {
+        for (int place = 0; place < keys.size(); place++) {
+      Key key = keys.get(place);
       if (key.theirGeneration == theirGeneration && key.pair.generation() == ownGeneration) {
         return key;
       }
