@@ -1,6 +1,5 @@
 package org.tidewater.cli;
 
-import org.tidewater.cli.operate.PartialsCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
@@ -63,6 +62,7 @@ import org.tidewater.cli.operate.ExcuseCommand;
 import org.tidewater.cli.operate.HandOverCommand;
 import org.tidewater.cli.operate.LimitsCommand;
 import org.tidewater.cli.operate.NextStepCommand;
+import org.tidewater.cli.operate.PartialsCommand;
 import org.tidewater.cli.operate.PauseCommand;
 import org.tidewater.cli.operate.RebuildCommand;
 import org.tidewater.cli.operate.RequireTotalsCommand;
@@ -159,7 +159,8 @@ final class Commands {
                   CredentialCommand.class,
                   ConditionCommand.class,
                   LimitsCommand.class,
-                  PauseCommand.class, PartialsCommand.class,
+                  PauseCommand.class,
+                  PartialsCommand.class,
                   HandOverCommand.class,
                   RestartCommand.class,
                   SuspendCommand.class,

@@ -1,6 +1,5 @@
 package org.tidewater.api.client;
 
-import org.tidewater.api.json.PartialSettings;
 import java.io.InputStream;
 import java.util.Map;
 import java.util.Objects;
@@ -12,6 +11,7 @@ import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.Cover;
 import org.tidewater.api.json.Done;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.json.PartialSettings;
 import org.tidewater.api.json.PauseSettings;
 import org.tidewater.api.json.Procedure;
 import org.tidewater.api.json.Suspense;
@@ -32,7 +32,7 @@ public final class OperatorClient {
 
   private static final ObjectReader PARTIALS = Json.MAPPER.readerFor(PartialSettings.class);
 
- private static final ObjectReader SUSPENSE = Json.MAPPER.readerFor(Suspense.class);
+  private static final ObjectReader SUSPENSE = Json.MAPPER.readerFor(Suspense.class);
 
   private final LedgerClient ledger;
   private final Session session;
@@ -214,7 +214,8 @@ public final class OperatorClient {
 
   /** Whether the trades of an account or a group may settle in parts. Null is the whole ledger. */
   public CompletableFuture<PartialSettings> partials(@Nullable String account) {
-    return ledger.get(Session.Lane.LOOKUPS, new Query("partials").with("account", account).toString(), PARTIALS);
+    return ledger.get(
+        Session.Lane.LOOKUPS, new Query("partials").with("account", account).toString(), PARTIALS);
   }
 
   /**
@@ -225,7 +226,9 @@ public final class OperatorClient {
     return partials(null)
         .thenCompose(found ->
             ledger.post(
-                new Query("partials").with("partials_revision", found.partialsRevision()).toString(),
+                new Query("partials")
+                    .with("partials_revision", found.partialsRevision())
+                    .toString(),
                 new PartialSettings.Setting(account, on),
                 DONE));
   }

@@ -99,8 +99,14 @@ public final class Audit {
                 + seller
                 + " and the buyer's is "
                 + buyer);
-      } else if (excessOfSales(index) == 0 && delivered(index, TradeSide.SELLER) != delivered(index, TradeSide.BUYER)) {
-        check.fail("%s: the seller is told that %d have settled, and the buyer %d".formatted(workload.trades().id(index), delivered(index, TradeSide.SELLER), delivered(index, TradeSide.BUYER)));
+      } else if (excessOfSales(index) == 0
+          && delivered(index, TradeSide.SELLER) != delivered(index, TradeSide.BUYER)) {
+        check.fail(
+            "%s: the seller is told that %d have settled, and the buyer %d"
+                .formatted(
+                    workload.trades().id(index),
+                    delivered(index, TradeSide.SELLER),
+                    delivered(index, TradeSide.BUYER)));
       } else if (answers.isContradicted(index)) {
         check.fail(workload.trades().id(index) + ": one party was given two different answers");
       }
@@ -124,10 +130,10 @@ public final class Audit {
   }
 
   private long delivered(int trade, TradeSide party) {
- return answers.delivered(workload.trades(), trade, party);
- }
+    return answers.delivered(workload.trades(), trade, party);
+  }
 
- private Check told(LongPredicate excused) {
+  private Check told(LongPredicate excused) {
     Check check = new Check("every party was told by the deadline");
     long late = 0;
     TradeSide[] parties = TradeSide.values();
@@ -171,11 +177,15 @@ public final class Audit {
           }
           for (int index : sales.getOrDefault(name, NONE)) {
             Trade trade = trades.get(index);
-            expected.merge(trade.sellerShares(), -delivered(index, TradeSide.SELLER), Long::sum); expected.merge(trade.sellerCash(), answers.paid(trades, index, TradeSide.SELLER), Long::sum);
+            expected.merge(trade.sellerShares(), -delivered(index, TradeSide.SELLER), Long::sum);
+            expected.merge(
+                trade.sellerCash(), answers.paid(trades, index, TradeSide.SELLER), Long::sum);
           }
           for (int index : purchases.getOrDefault(name, NONE)) {
             Trade trade = trades.get(index);
-            expected.merge(trade.buyerShares(), delivered(index, TradeSide.BUYER), Long::sum); expected.merge(trade.buyerCash(), -answers.paid(trades, index, TradeSide.BUYER), Long::sum);
+            expected.merge(trade.buyerShares(), delivered(index, TradeSide.BUYER), Long::sum);
+            expected.merge(
+                trade.buyerCash(), -answers.paid(trades, index, TradeSide.BUYER), Long::sum);
           }
           check.compare(expected, Holding.tableOf(ledger.holdings()), AssetPosition::toString);
         });

@@ -1,9 +1,9 @@
 package org.tidewater.harness.audit;
 
-import org.tidewater.harness.replay.TradeSide;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.tidewater.harness.replay.FinalAnswers;
+import org.tidewater.harness.replay.TradeSide;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Trades;
 
@@ -22,7 +22,9 @@ public record ReplayFigures(
     int trades,
     int settled,
     int ideal,
-    int expired, int partly, double percentOfValue,
+    int expired,
+    int partly,
+    double percentOfValue,
     long firstMillis,
     long lastMillis,
     WaitTimes waits,
@@ -43,7 +45,11 @@ public record ReplayFigures(
                 .filter(answers::isRefunded)
                 .count(),
         (int) IntStream.range(0, trades.size()).filter(answers::isPartlySettled).count(),
-        100 * IntStream.range(0, trades.size()).mapToDouble(trade -> answers.paid(trades, trade, TradeSide.SELLER)).sum() / Math.max(1, IntStream.range(0, trades.size()).mapToDouble(trades::amount).sum()),
+        100
+            * IntStream.range(0, trades.size())
+                .mapToDouble(trade -> answers.paid(trades, trade, TradeSide.SELLER))
+                .sum()
+            / Math.max(1, IntStream.range(0, trades.size()).mapToDouble(trades::amount).sum()),
         first,
         last,
         new WaitTimes(trades, answers, ideal::settlesAtOnce),

@@ -45,7 +45,7 @@ public enum Recipe {
   OVERSOLD(200, 20, "one account sells far more than it buys"),
   DECLINED(200, 20, "a buyer is short just as its seller locks, so the attempt is retried"),
   THIN_CASH(950, 20, "uneven trades through dealers, with little more cash than each needs net"),
- GRIDLOCK(200, 20, "rings in which each party waits for the next one's cash");
+  GRIDLOCK(200, 20, "rings in which each party waits for the next one's cash");
 
   private final int rate;
   private final int seconds;
@@ -125,7 +125,7 @@ public enum Recipe {
       case TRICKLE -> new Scarcity(load, random).tidyingPace();
       case THIN_MARKET -> new Scarcity(load, random).thinMarket();
       case THIN_CASH -> new ThinCash(load, random).generate();
- case OVERSOLD -> new Scarcity(load, random).oversold();
+      case OVERSOLD -> new Scarcity(load, random).oversold();
       case DECLINED -> new Scarcity(load, random).declined();
       case GRIDLOCK -> new Scarcity(load, random).gridlock();
     };

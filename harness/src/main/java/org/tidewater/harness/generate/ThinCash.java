@@ -1,32 +1,32 @@
 package org.tidewater.harness.generate;
 
 import java.util.ArrayList;
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.network.holding.AssetPosition;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.stream.IntStream;
-import org.tidewater.network.holding.LedgerAccount;
-import org.tidewater.network.topology.LedgerKind;
-import org.tidewater.protocol.value.LedgerName;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.PriorityQueue;
-import java.util.stream.Stream;
-import org.tidewater.network.topology.Topology;
-import org.tidewater.harness.workload.Workload;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.harness.generate.WorkloadDraft.Lot;
 import org.tidewater.harness.generate.WorkloadDraft.Timing;
 import org.tidewater.harness.workload.Trade;
+import org.tidewater.harness.workload.Workload;
+import org.tidewater.network.holding.AssetPosition;
 import org.tidewater.network.holding.Instruments;
+import org.tidewater.network.holding.LedgerAccount;
+import org.tidewater.network.topology.LedgerKind;
+import org.tidewater.network.topology.Topology;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
 
 /**
  * A market with trades of very uneven size, in which six orders in ten pass through dealers that
- * hold none of the security. Each account has the cash that it needs net, and a tenth of what more it
- * would draw if every trade settled gross. All trades have one cut-off.
+ * hold none of the security. Each account has the cash that it needs net, and a tenth of what more
+ * it would draw if every trade settled gross. All trades have one cut-off.
  */
 final class ThinCash {
   private static final int DEALERS = 20;
@@ -80,16 +80,20 @@ final class ThinCash {
       net.merge(trade.buyerCash(), trade.amount(), Long::sum);
       net.merge(trade.sellerCash(), -trade.amount(), Long::sum);
     }
-    new GrossRun().mostCashDrawn().forEach((position, peak) -> {
-      long floor = Math.max(0, net.getOrDefault(position, 0L));
-      draft.hold(position, floor + Math.max(0, peak - floor) / 10);
-    });
+    new GrossRun()
+        .mostCashDrawn()
+        .forEach((position, peak) -> {
+          long floor = Math.max(0, net.getOrDefault(position, 0L));
+          draft.hold(position, floor + Math.max(0, peak - floor) / 10);
+        });
     return draft.build();
   }
 
   private void drawOrder() {
     isin = zipf(INSTRUMENTS);
-    long size = Math.clamp((long) (50_000 * StrictMath.exp(1.8 * random.nextGaussian())), 1_000, 100_000_000);
+    long size =
+        Math.clamp(
+            (long) (50_000 * StrictMath.exp(1.8 * random.nextGaussian())), 1_000, 100_000_000);
     LedgerAccount buyer = investor();
     int dealer = zipf(DEALERS);
     // Two orders in five are a switch: the last seller spends its proceeds, often with one dealer.
@@ -130,7 +134,12 @@ final class ThinCash {
   private void add(LedgerAccount seller, LedgerAccount buyer, long shares, int hop) {
     long atMillis = startMillis + random.nextInt(SCATTER_MILLIS);
     Lot lot = new Lot(instruments.get(isin), shares, 100 * (shares + shares * hop / 2_000));
-    trades.add(draft.trade(seller, buyer, lot, new Timing(atMillis, atMillis, load.millis() + CUT_OFF_AFTER_MILLIS)));
+    trades.add(
+        draft.trade(
+            seller,
+            buyer,
+            lot,
+            new Timing(atMillis, atMillis, load.millis() + CUT_OFF_AFTER_MILLIS)));
   }
 
   /** Enough for whole orders in turn. */
@@ -139,7 +148,11 @@ final class ThinCash {
       owed.merge(trade.sellerShares(), trade.quantity(), Long::sum);
       owed.merge(trade.buyerShares(), -trade.quantity(), Long::sum);
     }
-    order.forEach(trade -> stock.merge(trade.sellerShares(), Math.max(0, owed.getOrDefault(trade.sellerShares(), 0L)), Math::max));
+    order.forEach(trade ->
+        stock.merge(
+            trade.sellerShares(),
+            Math.max(0, owed.getOrDefault(trade.sellerShares(), 0L)),
+            Math::max));
   }
 
   /** Rank k has a weight near 1 / (k + 1). */
@@ -149,16 +162,23 @@ final class ThinCash {
 
   private LedgerAccount investor() {
     int number = (int) (INVESTORS * StrictMath.pow(random.nextDouble(), 3));
-    return new LedgerAccount(institutions.get(Math.floorMod(-1 - number, institutions.size())), "investors/a" + number);
+    return new LedgerAccount(
+        institutions.get(Math.floorMod(-1 - number, institutions.size())), "investors/a" + number);
   }
 
   private LedgerAccount investorApartFrom(LedgerAccount other) {
-    return Stream.generate(this::investor).filter(one -> areApart(one, other)).findFirst().orElseThrow();
+    return Stream.generate(this::investor)
+        .filter(one -> areApart(one, other))
+        .findFirst()
+        .orElseThrow();
   }
 
   private LedgerAccount deskApartFrom(int preferred, LedgerAccount one, LedgerAccount other) {
     return IntStream.iterate(preferred, _ -> zipf(DEALERS))
-        .mapToObj(dealer -> new LedgerAccount(institutions.get(dealer % institutions.size()), "dealer-" + dealer + "/desk-" + isin % DESKS))
+        .mapToObj(dealer ->
+            new LedgerAccount(
+                institutions.get(dealer % institutions.size()),
+                "dealer-" + dealer + "/desk-" + isin % DESKS))
         .filter(desk -> areApart(desk, one) && areApart(desk, other))
         .findFirst()
         .orElseThrow();
@@ -173,7 +193,9 @@ final class ThinCash {
   private final class GrossRun {
     private record Event(long atMillis, int serial, Runnable action) {}
 
-    private final PriorityQueue<Event> agenda = new PriorityQueue<>(Comparator.comparingLong(Event::atMillis).thenComparingInt(Event::serial));
+    private final PriorityQueue<Event> agenda =
+        new PriorityQueue<>(
+            Comparator.comparingLong(Event::atMillis).thenComparingInt(Event::serial));
     private final Map<AssetPosition, Long> balances = new HashMap<>(stock);
     private final Map<AssetPosition, PriorityQueue<Trade>> lines = new HashMap<>();
     private final Map<AssetPosition, Long> drawn = new LinkedHashMap<>();
@@ -183,10 +205,18 @@ final class ThinCash {
     Map<AssetPosition, Long> mostCashDrawn() {
       for (Trade trade : trades) {
         drawn.put(trade.buyerCash(), 0L);
-        at(trade.buyerAtMillis(), () -> {
-          lines.computeIfAbsent(trade.sellerShares(), _ -> new PriorityQueue<>(Comparator.comparingLong(Trade::quantity).thenComparing(Trade::id))).add(trade);
-          startFunded(trade.sellerShares());
-        });
+        at(
+            trade.buyerAtMillis(),
+            () -> {
+              lines
+                  .computeIfAbsent(
+                      trade.sellerShares(),
+                      _ ->
+                          new PriorityQueue<>(
+                              Comparator.comparingLong(Trade::quantity).thenComparing(Trade::id)))
+                  .add(trade);
+              startFunded(trade.sellerShares());
+            });
       }
       for (Event next = agenda.poll(); next != null; next = agenda.poll()) {
         nowMillis = next.atMillis();
@@ -201,15 +231,22 @@ final class ThinCash {
 
     private void startFunded(AssetPosition shares) {
       PriorityQueue<Trade> line = lines.get(shares);
-      while (line != null && !line.isEmpty() && line.element().quantity() <= balances.getOrDefault(shares, 0L)) {
+      while (line != null
+          && !line.isEmpty()
+          && line.element().quantity() <= balances.getOrDefault(shares, 0L)) {
         Trade trade = line.remove();
         balances.merge(shares, -trade.quantity(), Long::sum);
-        drawn.merge(trade.buyerCash(), -balances.merge(trade.buyerCash(), -trade.amount(), Long::sum), Math::max);
-        at(nowMillis + SETTLEMENT_MILLIS, () -> {
-          balances.merge(trade.sellerCash(), trade.amount(), Long::sum);
-          balances.merge(trade.buyerShares(), trade.quantity(), Long::sum);
-          startFunded(trade.buyerShares());
-        });
+        drawn.merge(
+            trade.buyerCash(),
+            -balances.merge(trade.buyerCash(), -trade.amount(), Long::sum),
+            Math::max);
+        at(
+            nowMillis + SETTLEMENT_MILLIS,
+            () -> {
+              balances.merge(trade.sellerCash(), trade.amount(), Long::sum);
+              balances.merge(trade.buyerShares(), trade.quantity(), Long::sum);
+              startFunded(trade.buyerShares());
+            });
       }
     }
   }

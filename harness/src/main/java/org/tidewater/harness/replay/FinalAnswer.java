@@ -13,14 +13,14 @@ public enum FinalAnswer {
   REFUSED,
   /** Its ledger lost work while it was open, and nothing moved. */
   LOST,
- PARTLY_SETTLED;
+  PARTLY_SETTLED;
 
- static FinalAnswer of(InstructionStatus outcome) {
+  static FinalAnswer of(InstructionStatus outcome) {
     return switch (outcome) {
       case SETTLED -> SETTLED;
       case EXPIRED, CANCELLED -> REFUNDED;
       case LOST -> LOST;
- case PARTLY_SETTLED -> PARTLY_SETTLED;
+      case PARTLY_SETTLED -> PARTLY_SETTLED;
       default -> throw new IllegalStateException("an instruction ended " + outcome);
     };
   }

@@ -1,12 +1,12 @@
 package org.tidewater.harness.replay;
 
 import java.math.BigInteger;
-import java.util.HashMap;
-import org.tidewater.harness.workload.Trades;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import org.tidewater.harness.workload.Trades;
 
 /** What each party was told and when, by its trade's index in the workload. Not thread-safe. */
 public final class FinalAnswers {
@@ -16,10 +16,11 @@ public final class FinalAnswers {
   private final long[] millis;
   private final BitSet contradicted = new BitSet();
   private final Map<String, Integer> refusals = new TreeMap<>();
-  /** By slot, for those that were told that only some had settled. */
- private final Map<Integer, Long> partQuantities = new HashMap<>();
 
- private int count;
+  /** By slot, for those that were told that only some had settled. */
+  private final Map<Integer, Long> partQuantities = new HashMap<>();
+
+  private int count;
   private int settled;
   private long putOffs;
 
@@ -76,7 +77,8 @@ public final class FinalAnswers {
   }
 
   public boolean isPartlySettled(int trade) {
-    return answer(trade, TradeSide.SELLER) == FinalAnswer.PARTLY_SETTLED && answer(trade, TradeSide.BUYER) == FinalAnswer.PARTLY_SETTLED;
+    return answer(trade, TradeSide.SELLER) == FinalAnswer.PARTLY_SETTLED
+        && answer(trade, TradeSide.BUYER) == FinalAnswer.PARTLY_SETTLED;
   }
 
   void countPutOff() {

@@ -1,6 +1,5 @@
 package org.tidewater.harness.replay;
 
-import org.tidewater.api.json.Outcome;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
@@ -27,6 +26,7 @@ import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.ItemResult;
+import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.harness.workload.Trade;
 import org.tidewater.harness.workload.Trades;
@@ -94,7 +94,7 @@ public final class Replay implements PreparedReplay {
   private int datedTrades;
   private long dateMillis;
   private int heldTrades;
- private boolean statesLeastParts;
+  private boolean statesLeastParts;
   private @Nullable DeskAfterLoss desk;
   private Pairing pairing = Pairing.BY_TICKET;
   private long lastStartMillis = Long.MAX_VALUE;
@@ -142,7 +142,9 @@ public final class Replay implements PreparedReplay {
     return this;
   }
 
-  /** Whether each trade by name states a sixteenth as its least part, however little that is worth. */
+  /**
+   * Whether each trade by name states a sixteenth as its least part, however little that is worth.
+   */
   public Replay inSmallParts(boolean does) {
     statesLeastParts = does;
     return this;
@@ -347,7 +349,8 @@ public final class Replay implements PreparedReplay {
     }
     Catalogue catalogue = trades.catalogue();
     if (statesLeastParts && goesByName(instruction)) {
-      builder.leastPart(catalogue.asset(trades.sellerShares(trade)), Math.ceilDiv(trades.quantity(trade), 16));
+      builder.leastPart(
+          catalogue.asset(trades.sellerShares(trade)), Math.ceilDiv(trades.quantity(trade), 16));
     }
     return builder
         .leg(catalogue.asset(trades.sellerShares(trade)), trades.quantity(trade), account)
@@ -417,7 +420,9 @@ public final class Replay implements PreparedReplay {
     InstructionStatus status = outcome.status();
     if (status == InstructionStatus.PARTLY_SETTLED) {
       long quantity = Long.parseLong(requireNonNull(outcome.parts()).settledQuantity());
-      mailbox.add(() -> answers.tellQuantity(TradeSide.tradeOf(instruction), TradeSide.of(instruction), quantity));
+      mailbox.add(() ->
+          answers.tellQuantity(
+              TradeSide.tradeOf(instruction), TradeSide.of(instruction), quantity));
     }
     boolean mayBeLost = desk != null && desk.sends(instruction);
     if (status == InstructionStatus.IRREGULAR || (status == InstructionStatus.LOST && !mayBeLost)) {

@@ -58,7 +58,7 @@ public record PartRule(@Nullable Leg least, boolean isWhole) {
     return dividend.add(divisor).subtract(BigInteger.ONE).divide(divisor);
   }
 
-    /** The units of which this is the {@link #shareOf share}, or 0 unless there is just one such. */
+  /** The units of which this is the {@link #shareOf share}, or 0 unless there is just one such. */
   public static long onlyUnitsWorth(long share, long amount, long quantity) {
     if (share >= amount) {
       return 0;
@@ -73,7 +73,7 @@ public record PartRule(@Nullable Leg least, boolean isWhole) {
         : 0;
   }
 
-/** The share of an amount that goes with the first so many units of a quantity, rounded down. */
+  /** The share of an amount that goes with the first so many units of a quantity, rounded down. */
   public static long shareOf(long amount, long units, long quantity) {
     return BigInteger.valueOf(amount)
         .multiply(BigInteger.valueOf(units))

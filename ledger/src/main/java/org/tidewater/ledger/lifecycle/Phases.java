@@ -52,7 +52,7 @@ public record Phases(
     if (row.isOpen() && !row.hasLock()) {
       reviewTerms(row);
     }
-        Phase next = imposed(row);
+    Phase next = imposed(row);
     // Only now are its blockers the same on a replica that has restored them.
     if (row.isOpen() && !row.hasLock() && partials.review(row)) {
       enter(row, Phase.DUE);
@@ -76,7 +76,6 @@ public record Phases(
     if (row.pairing() == Pairing.PAIRED && imposed(row) == Phase.ENDING) {
       naming.awaitAnswer(row);
     }
-    
   }
 
   public void resume(InstructionRow row) {

@@ -61,7 +61,7 @@ final class Outgoing {
   /** A note that may have been lost, and those that followed the match. */
   void repeat(Listing own, Owed note) {
     owe(own, note);
-        repeatCancel(own);
+    repeatCancel(own);
     if (own.state() == State.MATCHED && principals.partOffer(own.holder()) != null) {
       owe(own, Owed.SPLIT);
     }

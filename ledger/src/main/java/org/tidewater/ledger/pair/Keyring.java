@@ -134,7 +134,7 @@ final class Keyring {
   }
 
   private @Nullable Key find(int theirGeneration, int ownGeneration) {
-        for (int place = 0; place < keys.size(); place++) {
+    for (int place = 0; place < keys.size(); place++) {
       Key key = keys.get(place);
       if (key.theirGeneration == theirGeneration && key.pair.generation() == ownGeneration) {
         return key;

@@ -368,16 +368,16 @@ public final class Searches {
     return under(hash).stream().anyMatch(one -> isOwn(one) && one.awaitsParent());
   }
 
-    /**
+  /**
    * Those who own up to that side of the trade under this hash. A buyer's cash is right to within a
    * tolerance, but one who cannot tell the size of a part names the whole quantity.
    */
   List<Seeker> seekers(HashLock hash, Direction direction) {
     return under(hash).stream()
-        .filter(one -> one.seek().direction() == direction)        .filter(one ->
+        .filter(one -> one.seek().direction() == direction)
+        .filter(one ->
             one.seek().leg().tree() == Tree.CASH
                 || one.seek().knows() == Message.Seek.Knows.HASH_AND_AMOUNT)
-
         .map(one ->
             new Seeker(
                 isOwn(one) ? HolderCode.OWN : HolderCode.of(one.asker()),
@@ -430,7 +430,9 @@ public final class Searches {
     boolean isPrice = leg.kind() == Kind.TRADE && leg.isDebit() && leg.leg().tree() == Tree.CASH;
     return leg.direction() == seek.direction()
         && leg.leg().asset().equals(seek.leg().asset())
-        && (isPrice || seek.knows() != Message.Seek.Knows.HASH_AND_AMOUNT || leg.leg().equals(seek.leg()));
+        && (isPrice
+            || seek.knows() != Message.Seek.Knows.HASH_AND_AMOUNT
+            || leg.leg().equals(seek.leg()));
   }
 
   private static Message.Seek atParent(Message.Seek seek) {

@@ -72,7 +72,7 @@ public final class LostWork implements OldWork {
   /** The numbers of those that have no outcome yet. It follows from their rows. */
   private final NavigableSet<Long> open = new TreeSet<>();
 
-    /** The same, by the mark of the part that each may seek. Its row goes by another hash. */
+  /** The same, by the mark of the part that each may seek. Its row goes by another hash. */
   private final Map<Long, Long> byNextPart = new TreeMap<>();
 
   private Owed owed = Owed.NOTHING;

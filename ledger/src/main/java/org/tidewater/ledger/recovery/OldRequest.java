@@ -12,19 +12,19 @@ import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartRule;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.instruction.Division;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.seal.HolderCode;
+import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Hasher;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
-import org.tidewater.ledger.command.PartRule;
-import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
 
@@ -122,7 +122,7 @@ record OldRequest(
         : null;
   }
 
-    /**
+  /**
    * This part, of the size that one of its legs shows. Null if that is cash which fits several
    * sizes, or a buyer's, who knows the price only to within a tolerance.
    */
@@ -136,7 +136,7 @@ record OldRequest(
     if (found.tree() == Tree.CASH) {
       step = order.mayBid() ? 0 : PartRule.onlyUnitsWorth(step, amount, quantity);
     }
-        if (step == 0) {
+    if (step == 0) {
       return null;
     }
     long cash = Math.max(1, PartRule.shareOf(amount, step, quantity));
@@ -154,7 +154,7 @@ record OldRequest(
         .sum();
   }
 
-/** Whether no other instruction can have had its {@link #hash}. A ticket may change hands. */
+  /** Whether no other instruction can have had its {@link #hash}. A ticket may change hands. */
   boolean ownsItsHash() {
     return order.byName() != null
         || order.holdsSecret()

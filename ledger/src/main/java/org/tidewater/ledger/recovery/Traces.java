@@ -1,11 +1,11 @@
 package org.tidewater.ledger.recovery;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -232,10 +232,11 @@ public record Traces(
         requireNonNull(old.own()), old.order().holdsSecret(), part, context.hasher());
   }
 
-    /** The versions of the marks that news of an offer, or of the legs under a hash, is about. */
+  /** The versions of the marks that news of an offer, or of the legs under a hash, is about. */
   List<Long> versionsOf(HashLock hash) {
     return Stream.concat(
-            Stream.of(Mark.of(hash, 0)), suspense.legsUnder(hash).stream().map(suspense.marks()::markIn))
+            Stream.of(Mark.of(hash, 0)),
+            suspense.legsUnder(hash).stream().map(suspense.marks()::markIn))
         .map(Mark::version)
         .distinct()
         .toList();
@@ -247,7 +248,7 @@ public record Traces(
         row.isByName()
             && row.kind() == Kind.TRADE
             && !(row.isInParts() && row.division().isAgreed());
-        if (!seeksOne) {
+    if (!seeksOne) {
       return Optional.empty();
     }
     int part = Math.max(0, OldRequest.partOf(row));
@@ -261,7 +262,7 @@ public record Traces(
     if (part == null || (half != null && !half.isPart())) {
       return seeksOfWhole(old, half);
     }
-        if (half != null) {
+    if (half != null) {
       return seeksOfHalfAPart(part, half);
     }
     Stream<Message.Seek> ofPart = seeks(part, offerOf(part), _ -> Knows.OFFER);
@@ -279,7 +280,6 @@ public record Traces(
                 : Knows.HASH_AND_AMOUNT;
     return seeks(requireNonNullElse(sized, part), half.hash(), knows).toList();
   }
-
 
   /** One by name that has no match may have settled by its guess, or through its offer. */
   private List<Message.Seek> seeksOfWhole(OldRequest old, @Nullable Legs half) {

@@ -1,7 +1,5 @@
 package org.tidewater.rigs.bench;
 
-import org.tidewater.network.topology.LedgerKind;
-import org.tidewater.api.json.PauseSettings;
 import static java.util.Objects.requireNonNull;
 import static org.tidewater.network.client.Parallel.result;
 
@@ -26,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
+import org.tidewater.api.json.PauseSettings;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.Settings;
@@ -54,6 +53,7 @@ import org.tidewater.network.client.Clients;
 import org.tidewater.network.client.Introductions;
 import org.tidewater.network.funding.Funding;
 import org.tidewater.network.holding.Holdings;
+import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.protocol.value.LedgerName;
 
 /** One run from start to end: fund, warm up, replay, read the books, and check. */
@@ -95,7 +95,7 @@ public final class Bench {
   private final Queue<String> printed = new ConcurrentLinkedQueue<>();
   private Sender sender;
   private long dueMillis;
- private Liquidity liquidity = Liquidity.USUAL;
+  private Liquidity liquidity = Liquidity.USUAL;
   private Pairing pairing = Pairing.BY_TICKET;
   private Instant stepStart = Instant.now();
 
@@ -145,7 +145,8 @@ public final class Bench {
   private PreparedReplay prepareHere(List<Trade> trades, Clients clients) {
     boolean dated = dueMillis > 0 && trades == workload.trades();
     return new Replay(workload.topology(), trades, clients)
-        .paired(pairing).inSmallParts(liquidity.hasSmallParts() && trades == workload.trades())
+        .paired(pairing)
+        .inSmallParts(liquidity.hasSmallParts() && trades == workload.trades())
         .datingFirst(dated ? trades.size() : 0, dueMillis);
   }
 
@@ -241,7 +242,7 @@ public final class Bench {
                 })
             .run(warmUp, out);
         done("Warmed up");
- applyLiquidity(clients);
+        applyLiquidity(clients);
         sender.takeOver(clients);
         replayed = replay(replay, clients, local, scenario, nodeFigures);
       }

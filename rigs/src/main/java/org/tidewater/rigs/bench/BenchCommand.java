@@ -74,10 +74,14 @@ public final class BenchCommand extends Subcommand {
       description = "With --by-name, gives no id, so every trade is matched by notes.")
   boolean noIds;
 
-  @Option(names = "--parts", description = "With --by-name, every institution allows partial settlement.")
+  @Option(
+      names = "--parts",
+      description = "With --by-name, every institution allows partial settlement.")
   boolean parts;
 
-  @Option(names = "--small-parts", description = "With --parts, each trade's least part is a sixteenth, whatever that is worth.")
+  @Option(
+      names = "--small-parts",
+      description = "With --parts, each trade's least part is a sixteenth, whatever that is worth.")
   boolean smallParts;
 
   @Option(names = "--no-pause", description = "Every institution turns the pause off.")
@@ -200,7 +204,7 @@ public final class BenchCommand extends Subcommand {
         new Probes(readsPerSecond, everySeconds == null ? null : Duration.ofSeconds(everySeconds));
     Bench bench = new Bench(workload, results, warmUp, probes, out::println);
     bench.pair(pairing());
- bench.choose(new Bench.Liquidity(parts, smallParts, !noPause));
+    bench.choose(new Bench.Liquidity(parts, smallParts, !noPause));
     bench.dueAt(Duration.ofSeconds(dueSeconds));
     Summary summary =
         running != null
@@ -245,7 +249,9 @@ public final class BenchCommand extends Subcommand {
     require(byName || !noIds, "--no-ids needs --by-name");
     require(byName || !parts, "--parts needs --by-name");
     require(parts || !smallParts, "--small-parts needs --parts");
-    require(!parts || (!noIds && !keeperWiped && drivers.isEmpty() && readsPerSecond == 0), "--parts does not go with --no-ids, --wipe-keeper, --drivers or --reads");
+    require(
+        !parts || (!noIds && !keeperWiped && drivers.isEmpty() && readsPerSecond == 0),
+        "--parts does not go with --no-ids, --wipe-keeper, --drivers or --reads");
     require(drivers.isEmpty() || running != null, "--drivers needs --running");
     require(Set.copyOf(drivers).size() == drivers.size(), "--drivers names one twice");
     drivers.forEach(Address::parse);

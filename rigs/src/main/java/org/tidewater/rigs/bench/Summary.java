@@ -61,7 +61,11 @@ public final class Summary {
             figures.percentOfIdeal(),
             figures.ideal()));
     if (figures.settled() < figures.trades()) {
-      lines.add(String.format(Locale.ROOT, "Value:    %.1f%% settled", figures.percentOfValue()) + (figures.partly() == 0 ? "" : ", with parts of " + figures.partly() + " more trades"));
+      lines.add(
+          String.format(Locale.ROOT, "Value:    %.1f%% settled", figures.percentOfValue())
+              + (figures.partly() == 0
+                  ? ""
+                  : ", with parts of " + figures.partly() + " more trades"));
     }
     if (figures.expired() > 0) {
       lines.add("Expired:  " + figures.expired() + " that were taken, and could have settled");

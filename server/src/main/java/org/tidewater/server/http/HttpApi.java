@@ -1,6 +1,5 @@
 package org.tidewater.server.http;
 
-import org.tidewater.server.http.control.PartialEndpoints;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -38,6 +37,7 @@ import org.tidewater.server.http.control.DeskEndpoints;
 import org.tidewater.server.http.control.KnownOperators;
 import org.tidewater.server.http.control.LimitEndpoints;
 import org.tidewater.server.http.control.MembershipEndpoints;
+import org.tidewater.server.http.control.PartialEndpoints;
 import org.tidewater.server.http.control.PauseEndpoints;
 import org.tidewater.server.http.control.ProcedureEndpoints;
 import org.tidewater.server.http.control.RebuildEndpoints;
@@ -258,8 +258,8 @@ public final class HttpApi {
       case PREPARE_RAISE -> LimitEndpoints.prepare(caller, body, reply);
       case PAUSE -> PauseEndpoints.show(request, reply);
       case SET_PAUSE -> PauseEndpoints.set(request, body, reply);
- case PARTIALS -> PartialEndpoints.show(request, reply);
- case SET_PARTIALS -> PartialEndpoints.set(request, body, reply);
+      case PARTIALS -> PartialEndpoints.show(request, reply);
+      case SET_PARTIALS -> PartialEndpoints.set(request, body, reply);
       case EXCUSE -> ProcedureEndpoints.excuse(caller, body, reply);
       case COUNT_FUNDS -> RebuildEndpoints.countFunds(caller, body, reply);
       case REBUILD -> RebuildEndpoints.rebuild(caller, reply);

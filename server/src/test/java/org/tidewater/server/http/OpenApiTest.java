@@ -1,6 +1,5 @@
 package org.tidewater.server.http;
 
-import org.tidewater.api.json.PartialSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tools.jackson.core.StreamReadFeature.STRICT_DUPLICATE_DETECTION;
 
@@ -56,6 +55,7 @@ import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.NearMiss;
 import org.tidewater.api.json.OpenAccount;
 import org.tidewater.api.json.Outcome;
+import org.tidewater.api.json.PartialSettings;
 import org.tidewater.api.json.Parts;
 import org.tidewater.api.json.PauseSettings;
 import org.tidewater.api.json.PriorityChange;
@@ -175,7 +175,8 @@ class OpenApiTest {
             Condition.class,
             Condition.LinkCondition.class,
             Condition.Gap.class,
-            PauseSettings.class, PartialSettings.class,
+            PauseSettings.class,
+            PartialSettings.class,
             Parts.class,
             LedgerStatus.class,
             LedgerStatus.Work.class)
@@ -293,8 +294,11 @@ class OpenApiTest {
         "pause?pause_revision=0",
         new PauseSettings.Setting("f", PauseSettings.Policy.MINUTE));
     call(Endpoint.PAUSE, "pause?account=f/a", null);
- call(Endpoint.SET_PARTIALS, "partials?partials_revision=0", new PartialSettings.Setting("f", true));
- call(Endpoint.PARTIALS, "partials?account=f/a", null);
+    call(
+        Endpoint.SET_PARTIALS,
+        "partials?partials_revision=0",
+        new PartialSettings.Setting("f", true));
+    call(Endpoint.PARTIALS, "partials?account=f/a", null);
     call(Endpoint.PREPARE_RAISE, "limits/prepare", new Procedure.RaiseLimit("accounts", 3_000_000));
     call(Endpoint.RAISE_LIMIT, "limits/raise", new Procedure.RaiseLimit("accounts", 3_000_000));
     call(Endpoint.HAND_OVER, "hand-over", new Procedure.HandOver(0));

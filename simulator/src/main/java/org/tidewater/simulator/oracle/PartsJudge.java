@@ -1,29 +1,26 @@
 package org.tidewater.simulator.oracle;
 
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.ledger.view.BalanceQuery;
-import org.tidewater.ledger.command.Instruction;
-import org.tidewater.ledger.posting.JournalLine;
-import org.tidewater.protocol.value.LedgerName;
-import java.util.List;
-import org.tidewater.ledger.command.Match;
-import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.command.Order;
-import java.util.Set;
-import org.tidewater.ledger.command.Status;
 import static java.util.Objects.requireNonNull;
-import org.tidewater.simulator.world.Violation.Promise;
-import org.tidewater.simulator.oracle.RebuildJudge.Paper;
-import org.tidewater.ledger.fail.Fail;
-import org.tidewater.simulator.layout.Cluster;
-import org.tidewater.simulator.layout.Layout;
-import org.tidewater.simulator.fault.Fault;
-import org.tidewater.simulator.fault.Faults;
-import org.tidewater.ledger.view.Balances;
-import org.tidewater.ledger.posting.Action;
 import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
 import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
+
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Match;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.fail.Fail;
+import org.tidewater.ledger.posting.JournalLine;
+import org.tidewater.ledger.view.BalanceQuery;
+import org.tidewater.ledger.view.Balances;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.simulator.layout.Cluster;
+import org.tidewater.simulator.oracle.RebuildJudge.Paper;
+import org.tidewater.simulator.world.Violation.Promise;
 
 /**
  * Judges trades that may settle in parts. Each has an account of its own at both ledgers, so their
@@ -55,7 +52,8 @@ public final class PartsJudge {
     }
 
     public long step() {
-      return Math.max(Math.max(leastOf(sale), leastOf(purchase)), Math.ceilDiv(quantity(), amount()));
+      return Math.max(
+          Math.max(leastOf(sale), leastOf(purchase)), Math.ceilDiv(quantity(), amount()));
     }
 
     long cashUpTo(long delivered) {
@@ -118,12 +116,19 @@ public final class PartsJudge {
     long paid = trade.cashUpTo(delivered);
     if (delivered != delivered(trade.purchase)) {
       throw Promise.NEVER_ONE_LEG.broken(
-          "of %s, the seller is told %d and the buyer %d".formatted(trade, delivered, delivered(trade.purchase)));
+          "of %s, the seller is told %d and the buyer %d"
+              .formatted(trade, delivered, delivered(trade.purchase)));
     }
-    boolean maySplit = !trade.refusesParts() && trade.sides().stream().map(Paper::ledger).allMatch(everOn::contains);
+    boolean maySplit =
+        !trade.refusesParts()
+            && trade.sides().stream().map(Paper::ledger).allMatch(everOn::contains);
     trade.sides().forEach(side -> judgeOutcome(trade, lookUp(side), maySplit));
     List<Long> held =
-        List.of(balance(trade.sale, SHARES), balance(trade.sale, CASH), balance(trade.purchase, SHARES), balance(trade.purchase, CASH));
+        List.of(
+            balance(trade.sale, SHARES),
+            balance(trade.sale, CASH),
+            balance(trade.purchase, SHARES),
+            balance(trade.purchase, CASH));
     if (!held.equals(List.of(trade.shares - delivered, paid, delivered, trade.cents - paid))) {
       throw Promise.NEVER_ONE_LEG.broken(
           "%s had %d shares and %d cents, is said to have delivered %d, and leaves %s"
@@ -143,28 +148,39 @@ public final class PartsJudge {
     long reached = 0;
     for (Match.Part part : parts.settled()) {
       long next = Math.min(trade.quantity(), reached + trade.step());
-      if (part.quantity() != next - reached || part.cashUnits() != trade.cashUpTo(next) - trade.cashUpTo(reached)) {
+      if (part.quantity() != next - reached
+          || part.cashUnits() != trade.cashUpTo(next) - trade.cashUpTo(reached)) {
         throw Promise.MATCHING.broken("%s has %s after %d".formatted(trade, part, reached));
       }
       reached = next;
     }
     boolean isPartly = reached > 0 && reached < trade.quantity();
-    if (isPartly != (outcome.status() == Status.PARTLY_SETTLED) || (reached == trade.quantity()) != (outcome.status() == Status.SETTLED)) {
-      throw Promise.MATCHING.broken("%s is %s after %d".formatted(trade, outcome.status(), reached));
+    if (isPartly != (outcome.status() == Status.PARTLY_SETTLED)
+        || (reached == trade.quantity()) != (outcome.status() == Status.SETTLED)) {
+      throw Promise.MATCHING.broken(
+          "%s is %s after %d".formatted(trade, outcome.status(), reached));
     }
   }
 
   /** A fail is for what was left, and that and what had settled are the whole. */
   public void judgeFails(LedgerName ledger, List<Trade> trades) {
-    Fail.standing(() -> cluster.books(ledger).postings().actions(0, Long.MAX_VALUE).map(JournalLine.Acted::action))
+    Fail.standing(() ->
+            cluster
+                .books(ledger)
+                .postings()
+                .actions(0, Long.MAX_VALUE)
+                .map(JournalLine.Acted::action))
         .map(Fail::of)
         .forEach(fail -> {
           Trade trade =
               trades.stream()
-                  .filter(one -> one.sides().stream().anyMatch(side -> side.reference().value().equals(fail.reference())))
+                  .filter(one ->
+                      one.sides().stream()
+                          .anyMatch(side -> side.reference().value().equals(fail.reference())))
                   .findAny()
                   .orElseThrow();
-          if (requireNonNull(fail.securities()).amount().units() + fail.settledUnits() != trade.quantity()
+          if (requireNonNull(fail.securities()).amount().units() + fail.settledUnits()
+                  != trade.quantity()
               || fail.settledUnits() % trade.step() != 0
               || fail.settledUnits() > delivered(trade.sale)) {
             throw Promise.MATCHING.broken(trade + " has " + fail);
@@ -173,8 +189,10 @@ public final class PartsJudge {
   }
 
   private long balance(Paper side, Asset asset) {
-    AccountPath account = requireNonNull(orderOf(side).securities()).allocations().getFirst().account();
-    Balances read = cluster.books(side.ledger()).balances(new BalanceQuery(account, null, asset, 0, null, 1));
+    AccountPath account =
+        requireNonNull(orderOf(side).securities()).allocations().getFirst().account();
+    Balances read =
+        cluster.books(side.ledger()).balances(new BalanceQuery(account, null, asset, 0, null, 1));
     if (!(read instanceof Balances.Page page)) {
       throw Promise.CONSERVATION.broken(side.ledger() + " answers " + read);
     }

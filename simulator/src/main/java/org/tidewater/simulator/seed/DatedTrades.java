@@ -170,11 +170,12 @@ final class DatedTrades {
   static BusinessCalendar endingDay(int day, long nowMillis, int seconds) {
     int offset = (int) (((day + 1) * SettlementDate.DAY_MILLIS - nowMillis) / 1_000) - seconds;
     BusinessCalendar usual = BusinessCalendar.ALWAYS_OPEN;
-    return new BusinessCalendar("",
-            List.of(new BusinessCalendar.Offset(0, offset)),
-            usual.weekdays(),
-            List.of(),
-            usual.hours());
+    return new BusinessCalendar(
+        "",
+        List.of(new BusinessCalendar.Offset(0, offset)),
+        usual.weekdays(),
+        List.of(),
+        usual.hours());
   }
 
   private void plan(int number) {

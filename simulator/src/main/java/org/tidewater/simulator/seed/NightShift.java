@@ -63,7 +63,6 @@ final class NightShift {
   private final Map<LedgerName, Integer> waitedMillis = new HashMap<>();
   private Runnable chore = () -> {};
 
-
   NightShift(Simulation simulation, PaperTrail clients, boolean handsLegsDown) {
     this.handsLegsDown = handsLegsDown;
     this.simulation = simulation;
@@ -71,13 +70,14 @@ final class NightShift {
     this.clients = clients;
   }
 
-    /** Something more to do on every round. */
+  /** Something more to do on every round. */
   void alsoDoes(Runnable work) {
     chore = work;
   }
 
-void workFor(long millis) {
-    for (long left = millis; left > 0; left -= POLL_MILLIS) {      chore.run();
+  void workFor(long millis) {
+    for (long left = millis; left > 0; left -= POLL_MILLIS) {
+      chore.run();
 
       cluster
           .topology()

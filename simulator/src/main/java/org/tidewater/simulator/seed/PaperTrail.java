@@ -161,7 +161,10 @@ final class PaperTrail {
   /** It counts as unanswered meanwhile. */
   void after(long millis, Runnable step) {
     pending++;
-    simulation.after(millis, () -> { step.run();
+    simulation.after(
+        millis,
+        () -> {
+          step.run();
           pending--;
         });
   }

@@ -1,69 +1,65 @@
 package org.tidewater.simulator.seed;
 
-import org.tidewater.protocol.value.Direction;
-import org.tidewater.protocol.value.HashLock;
-import org.tidewater.ledger.command.Clearing;
-import org.tidewater.ledger.rebuild.Rebuild;
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.protocol.value.Amount;
+import static java.util.Objects.requireNonNull;
+import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
+import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
+
 import java.util.ArrayList;
-import org.tidewater.ledger.rulebook.Bulletin;
-import org.tidewater.ledger.command.ByName;
-import org.tidewater.simulator.client.ClientHistory;
-import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.command.CommonId;
-import java.util.function.Consumer;
-import org.tidewater.ledger.command.Control;
-import org.tidewater.protocol.value.Deadline;
-import org.tidewater.simulator.world.Dice;
-import org.tidewater.simulator.fault.FaultKind;
 import java.util.HashSet;
-import java.util.stream.IntStream;
-import org.tidewater.simulator.client.Introductions;
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.protocol.value.Leg;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ByName;
+import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CommonId;
+import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartRule;
-import org.tidewater.simulator.oracle.PartsJudge;
 import org.tidewater.ledger.command.PausePolicy;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Remarks;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
-import org.tidewater.protocol.value.Scope;
-import org.tidewater.protocol.value.Secret;
-import java.util.Set;
-import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.ledger.command.Side;
-import org.tidewater.simulator.Simulation;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
-import java.util.stream.Stream;
 import org.tidewater.ledger.command.Subtree;
-import org.tidewater.protocol.value.Tag;
-import org.tidewater.simulator.layout.TopologyBuilder;
-import org.tidewater.protocol.value.Tree;
-import java.util.TreeMap;
 import org.tidewater.ledger.command.Until;
-import static java.util.Objects.requireNonNull;
-import org.tidewater.simulator.world.Violation.Promise;
-import org.tidewater.simulator.oracle.RebuildJudge.Paper;
-import org.tidewater.ledger.fail.Fail;
+import org.tidewater.ledger.rebuild.Rebuild;
+import org.tidewater.ledger.rulebook.Bulletin;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.protocol.value.Tag;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.simulator.Simulation;
+import org.tidewater.simulator.client.ClientHistory;
+import org.tidewater.simulator.client.Introductions;
+import org.tidewater.simulator.fault.FaultKind;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.layout.Layout;
-import org.tidewater.simulator.fault.Fault;
-import org.tidewater.simulator.fault.Faults;
-import org.tidewater.ledger.view.Balances;
-import org.tidewater.ledger.posting.Action;
-import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
-import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
+import org.tidewater.simulator.layout.TopologyBuilder;
+import org.tidewater.simulator.oracle.PartsJudge;
 import org.tidewater.simulator.oracle.PartsJudge.Trade;
+import org.tidewater.simulator.oracle.RebuildJudge.Paper;
+import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Violation.Promise;
 
 /**
  * Trades by name whose accounts are short, at three institutions that mostly allow parts. It has a
@@ -109,7 +105,9 @@ final class ShortTrades {
     return simulation;
   }
 
-  /** Under any fault, with credits, holds, cancels, a cut-off, and operators who change their minds. */
+  /**
+   * Under any fault, with credits, holds, cancels, a cut-off, and operators who change their minds.
+   */
   void runUnderFaults() {
     open(true);
     endTheDayIn(dice.between(9, 20));
@@ -130,7 +128,10 @@ final class ShortTrades {
     held.forEach(side -> hold(side, false));
     simulation.runUntil(
         "every part that is funded has settled",
-        () -> cluster.isWhole() && sure.stream().allMatch(one -> judge.delivered(one.sale) >= one.fundedQuantity()));
+        () ->
+            cluster.isWhole()
+                && sure.stream()
+                    .allMatch(one -> judge.delivered(one.sale) >= one.fundedQuantity()));
     finish();
     firms.forEach(firm -> judge.judgeFails(firm, trades));
   }
@@ -142,7 +143,9 @@ final class ShortTrades {
     trades.forEach(trade -> instruct(trade, _ -> {}));
     List<LedgerName> victims = new ArrayList<>(dice.shuffled(firms).subList(0, dice.between(1, 3)));
     int percent = dice.pick(List.of(0, 30, 60));
-    cluster.topology().names().stream().filter(one -> !firms.contains(one) && dice.percent(percent)).forEach(victims::add);
+    cluster.topology().names().stream()
+        .filter(one -> !firms.contains(one) && dice.percent(percent))
+        .forEach(victims::add);
     Map<LedgerName, byte[]> backups = new LinkedHashMap<>();
     for (LedgerName victim : dice.shuffled(victims)) {
       simulation.runFor(dice.nextInt(START_MILLIS / victims.size()));
@@ -150,20 +153,22 @@ final class ShortTrades {
     }
     simulation.runFor(dice.nextInt(START_MILLIS));
     backups.forEach((victim, backup) -> {
-      simulation.after(dice.anyScale(1, 3_000), simulation.faults().ofKeepers().restore(victim, backup)::heal);
+      simulation.after(
+          dice.anyScale(1, 3_000), simulation.faults().ofKeepers().restore(victim, backup)::heal);
       simulation.oracle().forgetWhatNeverLeft(victim);
     });
     NightShift operators = new NightShift(simulation, trail, false);
-        operators.alsoDoes(this::stateLostLegs);
-operators.workFor(START_MILLIS);
+    operators.alsoDoes(this::stateLostLegs);
+    operators.workFor(START_MILLIS);
     simulation.faults().healAll();
     operators.finish();
     simulation.runUntil("all that was in flight is answered", trail::isAnswered);
     for (LedgerName firm : firms) {
       trail.takeNewProfile(firm, cluster.books(firm).loss().epoch());
     }
-    dice.shuffled(sides().filter(side -> trail.epochOf(side.ledger()) != 0).toList()).forEach(this::claim);
-        operators.attendTo(trail::isAnswered);
+    dice.shuffled(sides().filter(side -> trail.epochOf(side.ledger()) != 0).toList())
+        .forEach(this::claim);
+    operators.attendTo(trail::isAnswered);
     operators.demandEmptySuspense(_ -> false);
     operators.clearAlarms();
     finish();
@@ -178,28 +183,32 @@ operators.workFor(START_MILLIS);
     if (!cluster.isWhole()) {
       return;
     }
-        LedgerName cashRoot = cluster.topology().route(firms.getFirst(), Tree.CASH).getLast();
+    LedgerName cashRoot = cluster.topology().route(firms.getFirst(), Tree.CASH).getLast();
     cluster.books(cashRoot).rebuild().held().stream()
         .filter(held -> held.isSought() && held.saidSettled() && held.direction() == Direction.IN)
         .forEach(held -> trail.operate(cashRoot, new Clearing.Decide(held.hash(), true)));
-for (Rebuild.Held held : cluster.books(depository).rebuild().held()) {
+    for (Rebuild.Held held : cluster.books(depository).rebuild().held()) {
       for (Trade trade : trades) {
         Leg whole = new Leg(SHARES, new Amount(trade.quantity()));
-        if (held.isSought() && held.saidSettled() && whole.equals(held.leg()) && isOfAPart(held.hash(), trade) ) {
-          trail.operate(depository, new Clearing.StateLeg(held.hash(), new Leg(SHARES, new Amount(trade.step()))));
+        if (held.isSought()
+            && held.saidSettled()
+            && whole.equals(held.leg())
+            && isOfAPart(held.hash(), trade)) {
+          trail.operate(
+              depository,
+              new Clearing.StateLeg(held.hash(), new Leg(SHARES, new Amount(trade.step()))));
         }
       }
     }
   }
 
-
-    private boolean isOfAPart(HashLock hash, Trade trade) {
+  private boolean isOfAPart(HashLock hash, Trade trade) {
     return firms.stream()
         .flatMap(firm -> cluster.books(firm).rebuild().suspense().legsUnder(hash).stream())
         .anyMatch(found -> found.leg().amount().units() < trade.amount());
   }
 
-private void open(boolean hasDates) {
+  private void open(boolean hasDates) {
     simulation.boot();
     day = (int) (nowMillis() / SettlementDate.DAY_MILLIS);
     for (int place = 0; place < FIRMS.size(); place++) {
@@ -211,7 +220,9 @@ private void open(boolean hasDates) {
     int count = dice.between(10, 30);
     Map<LedgerName, List<AccountPath>> accounts = new TreeMap<>();
     for (LedgerName firm : firms) {
-      accounts.put(firm, IntStream.rangeClosed(1, count).mapToObj(number -> accountOf(firm, number)).toList());
+      accounts.put(
+          firm,
+          IntStream.rangeClosed(1, count).mapToObj(number -> accountOf(firm, number)).toList());
       trail.write(firm, pause(PausePolicy.OFF), _ -> {});
       if (dice.percent(90)) {
         allow(firm, true);
@@ -249,18 +260,30 @@ private void open(boolean hasDates) {
     for (LedgerName firm : parties) {
       boolean sells = sides.isEmpty();
       AccountPath account = accountOf(firm, number);
-      Leg least = new Leg(SHARES, new Amount(dice.between((int) PartRule.leastOf(quantity), quantity / dice.pick(List.of(3, 12)))));
+      Leg least =
+          new Leg(
+              SHARES,
+              new Amount(
+                  dice.between(
+                      (int) PartRule.leastOf(quantity), quantity / dice.pick(List.of(3, 12)))));
       Order.Settle order =
           new Order.Settle(
                   sells ? Side.DELIVER : Side.RECEIVE,
                   Split.of(SHARES, new Amount(quantity), account),
-                  Split.of(CASH, new Amount(amount + (!sells && dice.percent(30) ? dice.between(-2, 150) : 0)), account),
+                  Split.of(
+                      CASH,
+                      new Amount(amount + (!sells && dice.percent(30) ? dice.between(-2, 150) : 0)),
+                      account),
                   deadline,
                   Scope.NETWORK,
                   0,
                   null)
               .remarked(Remarks.NONE.splitting(new PartRule(least, dice.percent(5))));
-      order = RandomDeals.named(isDated ? byTheDay(order) : order, parties.get(sells ? 1 : 0), new ByName(id, 0, 0, 0));
+      order =
+          RandomDeals.named(
+              isDated ? byTheDay(order) : order,
+              parties.get(sells ? 1 : 0),
+              new ByName(id, 0, 0, 0));
       sides.add(paperOf(firm, "short" + number, order));
     }
     Trade trade = new Trade(sides.getFirst(), sides.getLast());
@@ -268,7 +291,9 @@ private void open(boolean hasDates) {
     credit(trade, Tree.SECURITIES, dice.percent(30) ? quantity : dice.nextInt(quantity));
     credit(trade, Tree.CASH, dice.percent(50) ? amount : dice.nextInt(amount));
     Split expected = Split.of(CASH, new Amount(amount), accountOf(parties.getLast(), number));
-    Order.Settle receipt = new Order.Settle(Side.RECEIVE, null, expected, simulation.deadlineIn(3_600_000), Scope.NETWORK, 0, null);
+    Order.Settle receipt =
+        new Order.Settle(
+            Side.RECEIVE, null, expected, simulation.deadlineIn(3_600_000), Scope.NETWORK, 0, null);
     receipts.add(trail.instruct(parties.getLast(), receipt.deferred(0, true), _ -> {}));
     if (isDated && everOn.containsAll(parties) && !trade.refusesParts()) {
       sure.add(trade);
@@ -298,7 +323,11 @@ private void open(boolean hasDates) {
     Split own = requireNonNull(((Order.Settle) side.request().order()).gives());
     if (units > 0) {
       Leg leg = new Leg(own.asset(), new Amount(units));
-      trail.instruct(side.ledger(), new Order.Move(Simulation.mainAccount(side.ledger()), own.allocations().getFirst().account(), leg), _ -> {});
+      trail.instruct(
+          side.ledger(),
+          new Order.Move(
+              Simulation.mainAccount(side.ledger()), own.allocations().getFirst().account(), leg),
+          _ -> {});
       trade.shares += isCash ? 0 : units;
       trade.cents += isCash ? units : 0;
     }
@@ -317,7 +346,9 @@ private void open(boolean hasDates) {
   private void instruct(Trade trade, Consumer<Paper> accepted) {
     int startMillis = dice.nextInt(START_MILLIS);
     for (Paper side : trade.sides()) {
-      simulation.after(startMillis + dice.anyScale(1, 1_000), () -> trail.instruct(side, _ -> accepted.accept(side)));
+      simulation.after(
+          startMillis + dice.anyScale(1, 1_000),
+          () -> trail.instruct(side, _ -> accepted.accept(side)));
     }
   }
 
@@ -336,11 +367,15 @@ private void open(boolean hasDates) {
 
   private void hold(Paper side, boolean holds) {
     Revision seen = holds ? Revision.FIRST : Revision.FIRST.next();
-    trail.write(side.ledger(), new Control.Hold(side.request().client(), side.reference(), holds, seen), _ -> {});
+    trail.write(
+        side.ledger(),
+        new Control.Hold(side.request().client(), side.reference(), holds, seen),
+        _ -> {});
   }
 
   private void cancel(Paper side) {
-    trail.write(side.ledger(), new Command.Cancel(side.request().client(), side.reference()), _ -> {});
+    trail.write(
+        side.ledger(), new Command.Cancel(side.request().client(), side.reference()), _ -> {});
   }
 
   private void claim(Paper side) {
@@ -357,7 +392,7 @@ private void open(boolean hasDates) {
           } else if (((Result.Refused) result).reason() != Refusal.NOTHING_TO_CLAIM) {
             throw Promise.PROGRESS.broken("the claim of " + side + " got " + result);
           }
-        }); 
+        });
   }
 
   private void finish() {
@@ -365,7 +400,11 @@ private void open(boolean hasDates) {
     simulation.runUntil("all is cancelled", trail::isAnswered);
     simulation.runUntil(
         "every trade has ended",
-        () -> cluster.isWhole() && sides().map(judge::lookUp).allMatch(now -> now == null || now.status().isFinal()));
+        () ->
+            cluster.isWhole()
+                && sides()
+                    .map(judge::lookUp)
+                    .allMatch(now -> now == null || now.status().isFinal()));
     simulation.heal();
     simulation.oracle().compareReplicas();
     trades.forEach(trade -> judge.judge(trade, everOn));
@@ -382,7 +421,10 @@ private void open(boolean hasDates) {
 
   private void endTheDayIn(int seconds) {
     Bulletin calendar = DatedTrades.endingDay(day, nowMillis(), seconds);
-    trail.write(cluster.topology().root(Tree.SECURITIES), new Command.Publish(calendar, Revision.ANY), _ -> {});
+    trail.write(
+        cluster.topology().root(Tree.SECURITIES),
+        new Command.Publish(calendar, Revision.ANY),
+        _ -> {});
   }
 
   private void later(Runnable action) {

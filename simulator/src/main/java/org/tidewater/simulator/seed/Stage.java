@@ -36,7 +36,9 @@ public enum Stage {
     return this == LOST_BOOKS
         || this == DATED_TRADES
         || this == HANDED_OVER_NAMES
-        || this == BACK_OFFICE || this == PARTS || this == LOST_PARTS
+        || this == BACK_OFFICE
+        || this == PARTS
+        || this == LOST_PARTS
         || this == LATE_COPIES
         || this == SLOW_PARTS;
   }

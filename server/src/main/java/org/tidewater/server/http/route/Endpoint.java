@@ -97,8 +97,8 @@ public enum Endpoint {
   PREPARE_RAISE("POST", "limits/prepare"),
   PAUSE("GET", "pause"),
   SET_PAUSE("POST", "pause"),
- PARTIALS("GET", "partials"),
- SET_PARTIALS("POST", "partials"),
+  PARTIALS("GET", "partials"),
+  SET_PARTIALS("POST", "partials"),
   CLEAR_ALARMS("POST", "alarms/clear"),
   REQUIRE_TOTALS("POST", "totals/require"),
   WAIVE_TOTALS("POST", "totals/waive"),
@@ -257,7 +257,7 @@ public enum Endpoint {
       case PAUSE, PARTIALS -> List.of("account");
       case SUSPENSE -> List.of("cursor");
       case SET_PAUSE -> List.of("pause_revision");
- case SET_PARTIALS -> List.of("partials_revision");
+      case SET_PARTIALS -> List.of("partials_revision");
       case REQUIRE_TOTALS, WAIVE_TOTALS -> List.of("totals_revision");
       case HOLD, RELEASE -> List.of("client", "hold_revision");
       case OPEN_INSTRUCTIONS ->

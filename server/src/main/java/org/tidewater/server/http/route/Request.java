@@ -97,7 +97,7 @@ public record Request(
       case RULE_REVISION -> "GET approvals/rule";
       case CHANGES_REVISION -> "GET changes";
       case PAUSE_REVISION -> "GET pause";
- case PARTIALS_REVISION -> "GET partials";
+      case PARTIALS_REVISION -> "GET partials";
       default -> "GET condition?consistency=fresh";
     };
   }
