@@ -1,9 +1,11 @@
 package org.tidewater.ledger.recovery;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -230,19 +232,28 @@ public record Traces(
         requireNonNull(old.own()), old.order().holdsSecret(), part, context.hasher());
   }
 
-  /** The offer under which a row seeks a part, or would. Null if it seeks none that way. */
-  @Nullable HashLock offerOfNextPart(InstructionRow row) {
+  /** The versions of the marks that news of an offer, or of the legs under a hash, is about. */
+  List<Long> versionsOf(HashLock hash) {
+    return Stream.concat(
+            Stream.of(Mark.of(hash, 0)),
+            suspense.legsUnder(hash).stream().map(suspense.marks()::markIn))
+        .map(Mark::version)
+        .distinct()
+        .toList();
+  }
+
+  /** That of the mark by which a row seeks a part, or would, if it seeks one that way. */
+  Optional<Long> versionOfNextPart(InstructionRow row) {
     boolean seeksOne =
         row.isByName()
             && row.kind() == Kind.TRADE
             && !(row.isInParts() && row.division().isAgreed());
-    return seeksOne
-        ? PartKey.offerOf(
-            row.ownSecret(),
-            row.holdsSecret(),
-            Math.max(0, OldRequest.partOf(row)),
-            context.hasher())
-        : null;
+    if (!seeksOne) {
+      return Optional.empty();
+    }
+    int part = Math.max(0, OldRequest.partOf(row));
+    HashLock offer = PartKey.offerOf(row.ownSecret(), row.holdsSecret(), part, context.hasher());
+    return Optional.of(Mark.of(offer, 0).version());
   }
 
   /** Rule 5: parts settle in order, so it seeks each only once it has the one before. */
@@ -251,11 +262,23 @@ public record Traces(
     if (part == null || (half != null && !half.isPart())) {
       return seeksOfWhole(old, half);
     }
+    if (half != null) {
+      return seeksOfHalfAPart(part, half);
+    }
     Stream<Message.Seek> ofPart = seeks(part, offerOf(part), _ -> Knows.OFFER);
-    return (old.isPart() || half != null
-            ? ofPart
-            : Stream.concat(seeksOfWhole(old, null).stream(), ofPart))
+    return (old.isPart() ? ofPart : Stream.concat(seeksOfWhole(old, null).stream(), ofPart))
         .toList();
+  }
+
+  /** A root that has lost the other leg learns its amount only from those who seek it by hash. */
+  private static List<Message.Seek> seeksOfHalfAPart(OldRequest part, Legs half) {
+    OldRequest sized = part.sizedBy(half.legs().getFirst().leg());
+    Function<Direction, Knows> knows =
+        direction ->
+            sized == null || sized.mayPayAnotherAmount(direction)
+                ? Knows.HASH
+                : Knows.HASH_AND_AMOUNT;
+    return seeks(requireNonNullElse(sized, part), half.hash(), knows).toList();
   }
 
   /** One by name that has no match may have settled by its guess, or through its offer. */
