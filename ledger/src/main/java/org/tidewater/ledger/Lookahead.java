@@ -1,10 +1,10 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.command.Foresight;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.HoldingLookahead;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Foresight;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.config.Role;
@@ -119,20 +119,22 @@ final class Lookahead {
       return;
     }
     HashLock hash =
-        guess != null ? guess.hash() : order.ticket() != null
-            ? order.ticket().hash()
-            : request.secret() != null
-                ? context
-                    .hasher()
-                    .hash(
-                        context
-                            .seals()
-                            .marked(
-                                request.secret(),
-                                request.client(),
-                                request.reference(),
-                                context.hasher()))
-                : null;
+        guess != null
+            ? guess.hash()
+            : order.ticket() != null
+                ? order.ticket().hash()
+                : request.secret() != null
+                    ? context
+                        .hasher()
+                        .hash(
+                            context
+                                .seals()
+                                .marked(
+                                    request.secret(),
+                                    request.client(),
+                                    request.reference(),
+                                    context.hasher()))
+                    : null;
     if (hash == null || !context.ladder().admits(nowMillis, order.deadline())) {
       return;
     }

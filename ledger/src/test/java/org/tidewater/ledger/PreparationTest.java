@@ -1,6 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.protocol.value.HashLock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 
@@ -13,7 +12,7 @@ import org.tidewater.ledger.command.Foresight;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.command.Status;
+import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 

@@ -1,6 +1,5 @@
 package org.tidewater.cli.layout;
 
-import org.tidewater.server.loop.SpareCores;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.tidewater.server.config.Heap;
+import org.tidewater.server.loop.SpareCores;
 import org.tidewater.server.node.SelfWarming;
 
 /**

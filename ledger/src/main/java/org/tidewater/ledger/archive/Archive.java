@@ -1,6 +1,5 @@
 package org.tidewater.ledger.archive;
 
-import org.tidewater.ledger.command.Foresight;
 import static java.util.Objects.requireNonNullElse;
 import static org.tidewater.ledger.tape.Series.LASTING;
 import static org.tidewater.ledger.tape.Series.OUTCOMES;
@@ -20,6 +19,7 @@ import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Foresight;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;

@@ -1,9 +1,9 @@
 package org.tidewater.ledger.archive;
 
-import org.tidewater.ledger.command.Foresight;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Foresight;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.index.Filters;

@@ -1,7 +1,5 @@
 package org.tidewater.ledger.instruction;
 
-import org.tidewater.ledger.table.Rows;
-import org.tidewater.ledger.context.Sweeps;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
@@ -9,6 +7,8 @@ import java.util.BitSet;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.ResolvedLeg;
+import org.tidewater.ledger.context.Sweeps;
+import org.tidewater.ledger.table.Rows;
 import org.tidewater.protocol.value.Direction;
 
 /**
@@ -17,7 +17,10 @@ import org.tidewater.protocol.value.Direction;
  * reads, or when too many wait to be, and usually never. No result depends on which have been.
  */
 public final class Dues {
-  /** A read counts all of these first, in about 40 ms at the worst. It is a second of the largest institution's spike. */
+  /**
+   * A read counts all of these first, in about 40 ms at the worst. It is a second of the largest
+   * institution's spike.
+   */
   static final int MOST_UNCOUNTED = 32_768;
 
   private final InstructionTable table;

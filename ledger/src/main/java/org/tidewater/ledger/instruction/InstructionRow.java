@@ -1,6 +1,5 @@
 package org.tidewater.ledger.instruction;
 
-import org.tidewater.ledger.command.Foresight;
 import static java.util.Objects.requireNonNull;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
@@ -15,6 +14,7 @@ import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Foresight;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;

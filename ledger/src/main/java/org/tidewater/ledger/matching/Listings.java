@@ -1,6 +1,5 @@
 package org.tidewater.ledger.matching;
 
-import org.tidewater.ledger.table.Digests;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
@@ -19,6 +18,7 @@ import org.tidewater.ledger.context.Sweep;
 import org.tidewater.ledger.context.Sweeps;
 import org.tidewater.ledger.matching.Listing.State;
 import org.tidewater.ledger.table.Damage;
+import org.tidewater.ledger.table.Digests;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Index;
 import org.tidewater.ledger.table.Rows;
@@ -292,7 +292,8 @@ final class Listings {
   void noteId(int party, Digests ids) {
     int slot = slotOfListing(party);
     if (slot != Rows.NONE) {
-      ids.add(Unfiled.digestOf(context.salt(), Listing.pair(rows, slot), Listing.commonId(rows, slot)));
+      ids.add(
+          Unfiled.digestOf(context.salt(), Listing.pair(rows, slot), Listing.commonId(rows, slot)));
     }
   }
 

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.matching;
 
-import org.tidewater.ledger.table.Digests;
 import java.util.List;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.config.Role;
@@ -11,6 +10,7 @@ import org.tidewater.ledger.matching.Listing.State;
 import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.table.Digests;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.HashLock;

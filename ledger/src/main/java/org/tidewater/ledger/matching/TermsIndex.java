@@ -1,6 +1,5 @@
 package org.tidewater.ledger.matching;
 
-import org.tidewater.ledger.table.Digests;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.table.Digests;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.value.Leg;

@@ -1,7 +1,7 @@
 package org.tidewater.ledger.matching;
 
-import org.tidewater.ledger.table.Digests;
 import java.util.function.IntConsumer;
+import org.tidewater.ledger.table.Digests;
 import org.tidewater.ledger.table.Index;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Salt;

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.naming;
 
-import org.tidewater.ledger.command.Foresight;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -18,6 +17,7 @@ import org.tidewater.ledger.calendar.Days;
 import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Foresight;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Order;
@@ -153,7 +153,11 @@ public final class Naming implements Principals {
   }
 
   private @Nullable HashLock tryGuess(
-      InstructionRow row, Order.Settle order, Counterparty other, MatchTerms terms, Foresight.@Nullable Guess ahead) {
+      InstructionRow row,
+      Order.Settle order,
+      Counterparty other,
+      MatchTerms terms,
+      Foresight.@Nullable Guess ahead) {
     if (isGuessable(order)
         && !other.mayBeInside()
         && row.notBeforeMillis() <= context.nowMillis()) {

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.pair;
 
-import org.tidewater.protocol.value.Secret;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +13,7 @@ import org.tidewater.ledger.section.Section;
 import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.CardKey;
 import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.Secret;
 
 /**
  * Whose a card or a name is. A counterparty is one ledger for good: only its owner's cards continue

@@ -1,11 +1,11 @@
 package org.tidewater.ledger.pair;
 
-import org.tidewater.ledger.command.Foresight;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.command.Foresight;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.PairKey;
 import org.tidewater.ledger.context.Invariant;

@@ -464,7 +464,16 @@ public final class Parties {
 
   public PartyLookahead lookahead(HoldingLookahead holdings, int most) {
     return new PartyLookahead(
-        table, timers, sweeps, naming.matching(), archive, journal, holdings, context, allocator, most);
+        table,
+        timers,
+        sweeps,
+        naming.matching(),
+        archive,
+        journal,
+        holdings,
+        context,
+        allocator,
+        most);
   }
 
   /** Brings the book's expected and promised figures up to date, for a read. */

@@ -1,15 +1,15 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.context.Sweeps;
-import org.tidewater.ledger.command.Foresight;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.attempt.AttemptRow.Giving;
 import org.tidewater.ledger.book.HoldingLookahead;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Foresight;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.RecentCredits;
+import org.tidewater.ledger.context.Sweeps;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.InstructionTable;
 import org.tidewater.ledger.instruction.InstructionTimers;

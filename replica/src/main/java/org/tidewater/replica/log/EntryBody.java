@@ -1,10 +1,10 @@
 package org.tidewater.replica.log;
 
-import org.tidewater.ledger.Preparation;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.Preparation;
 import org.tidewater.ledger.StateMachine;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CommandCodec;

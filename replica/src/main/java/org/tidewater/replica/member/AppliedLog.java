@@ -1,6 +1,5 @@
 package org.tidewater.replica.member;
 
-import org.tidewater.replica.port.Background;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -19,6 +18,7 @@ import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.Lineage;
 import org.tidewater.replica.log.LogReplay;
 import org.tidewater.replica.log.Position;
+import org.tidewater.replica.port.Background;
 import org.tidewater.replica.rejoin.Copy;
 import org.tidewater.replica.rejoin.Fork;
 import org.tidewater.replica.wire.ReplicaStanding;

@@ -1,13 +1,12 @@
 package org.tidewater.replica.member;
 
-import org.tidewater.protocol.wire.MalformedException;
-import org.tidewater.ledger.Preparation;
-
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.Preparation;
 import org.tidewater.ledger.StateMachine;
 import org.tidewater.ledger.config.Rules;
+import org.tidewater.protocol.wire.MalformedException;
 import org.tidewater.replica.consensus.HeldLog;
 import org.tidewater.replica.log.Entry;
 import org.tidewater.replica.log.EntryBody;

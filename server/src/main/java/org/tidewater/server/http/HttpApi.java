@@ -1,6 +1,5 @@
 package org.tidewater.server.http;
 
-import org.tidewater.server.http.connection.Spelling;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -31,6 +30,7 @@ import org.tidewater.server.http.connection.HeadRequests;
 import org.tidewater.server.http.connection.HttpConnection;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.connection.ShortBody;
+import org.tidewater.server.http.connection.Spelling;
 import org.tidewater.server.http.control.ApprovalEndpoints;
 import org.tidewater.server.http.control.CounterpartyEndpoints;
 import org.tidewater.server.http.control.CredentialEndpoints;

@@ -1,12 +1,13 @@
 package org.tidewater.server.loop;
 
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import static java.util.Objects.requireNonNull;
+
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import org.tidewater.replica.port.Background;

@@ -1,6 +1,5 @@
 package org.tidewater.server.node;
 
-import org.tidewater.server.loop.SpareCores;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.UnixOperatingSystemMXBean;
@@ -45,6 +44,7 @@ import org.tidewater.server.http.HttpApi;
 import org.tidewater.server.loop.BackgroundThreads;
 import org.tidewater.server.loop.EventLoop;
 import org.tidewater.server.loop.LoggingObserver;
+import org.tidewater.server.loop.SpareCores;
 import org.tidewater.server.loop.SystemClock;
 import org.tidewater.server.loop.SystemRandomness;
 import org.tidewater.server.memory.MemoryBudget;

@@ -23,6 +23,9 @@ public interface EventSource<T> {
 
   ByteBuf encode(List<T> items, ByteBufAllocator allocator);
 
-  /** Whether they cost in step with the client's trades, and so need not wait for a read's turn. Any thread may {@link #encode} such. */
+  /**
+   * Whether they cost in step with the client's trades, and so need not wait for a read's turn. Any
+   * thread may {@link #encode} such.
+   */
   boolean mayLead();
 }

@@ -1,11 +1,11 @@
 package org.tidewater.server.http.read;
 
-import io.netty.buffer.UnpooledByteBufAllocator;
-import io.netty.buffer.ByteBufAllocator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -1,21 +1,20 @@
 package org.tidewater.server.http.write;
 
-import org.tidewater.api.json.Json;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import java.util.function.Supplier;
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
@@ -25,6 +24,7 @@ import org.tidewater.api.json.Done;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.ItemResult;
+import org.tidewater.api.json.Json;
 import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.OpenAccount;
 import org.tidewater.api.json.Receipt;
