@@ -315,7 +315,7 @@ public final class CashVenue implements Venue {
 
   @Override
   public VenueLookahead lookahead(HoldingLookahead holdings, int mostMessages) {
-    return new VenueLookahead(Tree.CASH, relay, matcher, holdings, mostMessages);
+    return new VenueLookahead(relay, matcher, wanted, holdings, mostMessages);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.match;
 
+import org.tidewater.ledger.table.Timers;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,9 @@ final class Decisions {
   private static final Field MEMO_0 = SECRET.word(0);
   private static final Field MEMO_1 = SECRET.word(1);
   private static final Field MEMO_2 = SECRET.word(2);
+  /** A lock that waits has neither, and keeps its record's slot there. */
+  private static final Field LOCK = SECRET.word(0);
+
   private static final int WIDTH = LAYOUT.words();
 
   /** The seller's record points to it, or the lock's while that has no seller. */
@@ -41,13 +45,13 @@ final class Decisions {
       super(rows, slot, WIDTH);
     }
 
-    private Decision(Rows<Void> rows, Stage stage, Tag tag, Proof proof, long refundMillis) {
+    private Decision(Rows<Void> rows, Stage stage, Tag tag, Proof proof, long refundMillis, int lock) {
       super(rows, WIDTH, Unfilled.ROW);
       fill(REFUND, refundMillis);
       fill(STAGE, stage);
       fill(TAG, tag.bits());
       fill(PROOF, proof.bits());
-      fill(SECRET, 0, 0, 0, 0);
+      fill(SECRET, lock, 0, 0, 0);
       filled(WIDTH);
     }
 
@@ -103,6 +107,10 @@ final class Decisions {
       set(PROOF, proof.bits());
     }
 
+    private int lock() {
+      return (int) get(LOCK);
+    }
+
     private void keep(Secret words) {
       set(SECRET, words);
     }
@@ -115,18 +123,54 @@ final class Decisions {
 
   private final Rows<Void> rows;
 
+  /** Few wait at a time, so apart from the rest they and their timers stay in the cache. */
+  private final Rows<Void> waiting;
+
+  private final Timers waits = new Timers();
+
   Decisions() {
-    this(new Rows<>(WIDTH));
+    this(new Rows<>(WIDTH), new Rows<>(WIDTH));
   }
 
-  private Decisions(Rows<Void> rows) {
+  private Decisions(Rows<Void> rows, Rows<Void> waiting) {
     this.rows = rows;
+    this.waiting = waiting;
   }
 
+  /** Of a seller. */
   Decision begin(OpenRecord record, Stage stage, Tag tag, Proof proof, long refundMillis) {
-    Decision decision = new Decision(rows, stage, tag, proof, refundMillis);
+    Decision decision = new Decision(rows, stage, tag, proof, refundMillis, 0);
     record.setDecisionSlot(decision.slot());
     return decision;
+  }
+
+  void beginWait(OpenRecord lock, Stage stage, Tag tag, Proof proof, long refundMillis) {
+    int slot = new Decision(waiting, stage, tag, proof, refundMillis, lock.slot()).slot();
+    lock.setDecisionSlot(slot);
+    waits.set(slot, refundMillis, lock.serial());
+  }
+
+  /** Returns its marks, which can be read until another lock waits. */
+  Decision endWait(OpenRecord lock) {
+    Decision marks = at(lock);
+    waits.clear(marks.slot());
+    waiting.remove(marks.slot());
+    lock.setDecisionSlot(Rows.NONE);
+    return marks;
+  }
+
+  int waitingLocks() {
+    return waiting.size();
+  }
+
+  /** The slot of the first lock's record that has waited its time, or {@link Rows#NONE}. */
+  int firstDue(long nowMillis) {
+    return waits.isDue(nowMillis) ? new Decision(waiting, waits.first()).lock() : Rows.NONE;
+  }
+
+  /** The earlier of this time and the end of the first wait. */
+  long nextMillis(long latestMillis) {
+    return waits.nextMillis(latestMillis);
   }
 
   @Nullable Decision of(OpenRecord record) {
@@ -135,17 +179,17 @@ final class Decisions {
 
   /** Of a record that has one. */
   Decision at(OpenRecord record) {
-    return new Decision(rows, record.decisionSlot());
+    return new Decision(record.isPayment() ? waiting : rows, record.decisionSlot());
   }
 
-  void end(OpenRecord record) {
-    if (record.decisionSlot() != Rows.NONE) {
-      rows.remove(record.decisionSlot());
-      record.setDecisionSlot(Rows.NONE);
+  void end(OpenRecord seller) {
+    if (seller.decisionSlot() != Rows.NONE) {
+      rows.remove(seller.decisionSlot());
+      seller.setDecisionSlot(Rows.NONE);
     }
   }
 
-  /** Only starts its load. */
+  /** Only starts the load of a seller's. */
   long touch(int slot) {
     return rows.touch(slot);
   }
@@ -155,12 +199,12 @@ final class Decisions {
   }
 
   long heapBytes() {
-    return (long) ROW_BYTES * rows.size();
+    return (long) ROW_BYTES * (rows.size() + waiting.size());
   }
 
   /** As they are now, for any one thread to read. */
   Decisions freeze() {
-    return new Decisions(rows.freeze());
+    return new Decisions(rows.freeze(), waiting.freeze());
   }
 
   StoredTrade stored(OpenRecord record) {

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.match;
 
+import org.tidewater.ledger.table.Digests;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Index;
 import org.tidewater.ledger.table.Row;
@@ -15,8 +16,10 @@ final class Hashes {
     static final RowLayout LAYOUT = new RowLayout();
     static final RowLayout.Wide HASH = LAYOUT.wide();
 
+    static final int WIDTH = LAYOUT.words();
+
     Member(Rows<Void> rows, int slot) {
-      super(rows, slot);
+      super(rows, slot, WIDTH);
     }
 
     HashLock hash() {
@@ -41,12 +44,36 @@ final class Hashes {
   }
 
   boolean contains(HashLock hash) {
-    return rows.size() > 0 && slotOf(hash, salt.of(hash, 0)) != Rows.NONE;
+    return rows.size() > 0 && slotOf(hash, digestOf(hash)) != Rows.NONE;
+  }
+
+  long digestOf(HashLock hash) {
+    return salt.of(hash, 0);
+  }
+
+  /** Only starts the loads of these members' places in the index. */
+  long touchKeys(Digests members) {
+    long sum = 0;
+    for (int i = 0; i < members.size(); i++) {
+      sum += index.touch(members.get(i));
+    }
+    return sum;
+  }
+
+  /** The same for their rows, and forgets them. */
+  long touchRows(Digests members) {
+    long sum = 0;
+    for (int i = 0; i < members.size(); i++) {
+      int slot = index.guess(members.get(i));
+      sum += slot == Rows.NONE ? 0 : rows.touch(slot);
+    }
+    members.clear();
+    return sum;
   }
 
   /** Whether it is new. */
   boolean add(HashLock hash) {
-    long digest = salt.of(hash, 0);
+    long digest = digestOf(hash);
     if (slotOf(hash, digest) != Rows.NONE) {
       return false;
     }
@@ -57,7 +84,7 @@ final class Hashes {
   }
 
   void remove(HashLock hash) {
-    long digest = salt.of(hash, 0);
+    long digest = digestOf(hash);
     int slot = slotOf(hash, digest);
     if (slot != Rows.NONE) {
       index.remove(digest, slot);

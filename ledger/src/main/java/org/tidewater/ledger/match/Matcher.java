@@ -1,5 +1,6 @@
 package org.tidewater.ledger.match;
 
+import org.tidewater.ledger.table.Rows;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Objects;
@@ -61,8 +62,7 @@ final class Matcher {
   /** Of transfers' matches. This venue alone decides one, so its own clock ends it too. */
   private final RecordTimers transferCutoffs;
 
-  /** Of locks that have no receiver, by this ledger's clock. */
-  private final RecordTimers waits;
+  
 
   private final Decisions decisions = new Decisions();
   private final TidyingPace expiring = new TidyingPace();
@@ -73,7 +73,7 @@ final class Matcher {
 
   private final CheckedNumber openRecords = new CheckedNumber();
   private int openAttempts;
-  private final CheckedNumber waitingLocks = new CheckedNumber();
+  
 
   Matcher(Context context, Relay relay, Listener listener) {
     this.context = context;
@@ -84,7 +84,7 @@ final class Matcher {
     this.expiries = new RecordTimers(records, this::expiryOf);
     this.cutoffs = new RecordTimers(records, record -> cutoffOf(record, Kind.TRADE));
     this.transferCutoffs = new RecordTimers(records, record -> cutoffOf(record, Kind.TRANSFER));
-    this.waits = new RecordTimers(records, this::endOfWait);
+    
   }
 
   private long expiryOf(OpenRecord record) {
@@ -101,9 +101,7 @@ final class Matcher {
         : Timers.NEVER;
   }
 
-  private long endOfWait(OpenRecord record) {
-    return isWaiting(record) ? decisions.at(record).refundMillis() : Timers.NEVER;
-  }
+  
 
   @Nullable OpenRecord offer(HashLock hash) {
     OpenRecord record = records.receiver(hash);
@@ -151,38 +149,35 @@ final class Matcher {
   /** Keeps a lock that has no receiver until then. A hash must have no other. */
   void keepWaiting(OpenRecord payment, Stage stage, Tag tag, Proof proof, long refundMillis) {
     payment.setAtVenue(AtVenue.WAITING);
-    var _ = decisions.begin(payment, stage, tag, proof, refundMillis);
-    waits.start(payment, refundMillis);
-    waitingLocks.add(1);
+    decisions.beginWait(payment, stage, tag, proof, refundMillis);
   }
 
   @Nullable OpenRecord waiting(HashLock hash) {
-    return waitingLocks.isSet() ? records.waiting(hash) : null;
+    return waitingLocks() > 0 ? records.waiting(hash) : null;
   }
 
   static boolean isWaiting(OpenRecord record) {
     return record.atVenue() == AtVenue.WAITING;
   }
 
-  /** Returns its marks, which can be read until another record gets some. */
+  /** Returns its marks, which can be read until another lock waits. */
   Decision stopWaiting(OpenRecord payment) {
-    Decision marks = decisions.at(payment);
-    decisions.end(payment);
+    Decision marks = decisions.endWait(payment);
     payment.setAtVenue(AtVenue.ABSENT);
-    waitingLocks.add(-1);
     return marks;
   }
 
   /** Refunds the locks that have waited their time. */
   void endWaits() {
-    for (OpenRecord lock; (lock = waits.firstDue(context.nowMillis())) != null; ) {
+    for (int slot; (slot = decisions.firstDue(context.nowMillis())) != Rows.NONE; ) {
+OpenRecord lock = records.at(slot);
       var _ = stopWaiting(lock);
       down.refund(lock);
     }
   }
 
   int waitingLocks() {
-    return waitingLocks.asInt();
+    return decisions.waitingLocks();
   }
 
   Decisions decisions() {
@@ -323,7 +318,7 @@ final class Matcher {
   long nextExpiryMillis(long latestMillis) {
     return Math.min(
         expiring.nextMillis(expiries.nextMillis(latestMillis)),
-        transferCutoffs.nextMillis(waits.nextMillis(latestMillis)));
+        transferCutoffs.nextMillis(decisions.nextMillis(latestMillis)));
   }
 
   /** Trades between READY, or a bid's LOCKED, and their outcome. */

@@ -15,9 +15,22 @@ import org.tidewater.ledger.table.Timers;
 final class RecordTimers {
   private static final int GROUP_BITS = 5;
 
+  private static final int MOST_STARTED = 32;
+
+  // The words of a timer that has been started.
+  private static final int GROUP = 0;
+  private static final int MILLIS = 1;
+  private static final int SERIAL = 2;
+  private static final int WIDTH = 3;
+
   private final Records records;
   private final ToLongFunction<OpenRecord> dueMillis;
   private final Timers bounds = new Timers();
+
+  /** Timers that the bounds lack. Each would miss the cache, so many are taken in together. */
+  private long[] started = {};
+
+  private int startedWords;
 
   /** {@code dueMillis} gives {@link Timers#NEVER} for a record that has no such timer. */
   RecordTimers(Records records, ToLongFunction<OpenRecord> dueMillis) {
@@ -27,12 +40,27 @@ final class RecordTimers {
 
   /** Call it whenever a record gets such a timer, with the time that it now gives. */
   void start(OpenRecord record, long millis) {
-    bounds.lower(record.slot() >>> GROUP_BITS, millis, record.serial());
+    if (startedWords == started.length) {
+      lowerBounds();
+      started = started.length == 0 ? new long[MOST_STARTED * WIDTH] : started;
+    }
+    started[startedWords + GROUP] = record.slot() >>> GROUP_BITS;
+    started[startedWords + MILLIS] = millis;
+    started[startedWords + SERIAL] = record.serial();
+    startedWords += WIDTH;
+  }
+
+  private void lowerBounds() {
+    for (int at = 0; at < startedWords; at += WIDTH) {
+      bounds.lower((int) started[at + GROUP], started[at + MILLIS], started[at + SERIAL]);
+    }
+    startedWords = 0;
   }
 
   /** The first that is due. It stays the first until the caller ends or changes it. */
   @Nullable OpenRecord firstDue(long nowMillis) {
-    while (bounds.isDue(nowMillis)) {
+    lowerBounds();
+while (bounds.isDue(nowMillis)) {
       int group = bounds.first();
       OpenRecord first = firstIn(group);
       long millis = first == null ? Timers.NEVER : dueMillis.applyAsLong(first);

@@ -206,7 +206,7 @@ public final class SecuritiesVenue implements Venue {
 
   @Override
   public VenueLookahead lookahead(HoldingLookahead holdings, int mostMessages) {
-    return new VenueLookahead(Tree.SECURITIES, relay, matcher, holdings, mostMessages);
+    return new VenueLookahead(relay, matcher, null, holdings, mostMessages);
   }
 
   @Override

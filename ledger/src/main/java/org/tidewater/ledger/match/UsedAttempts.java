@@ -1,5 +1,6 @@
 package org.tidewater.ledger.match;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -23,6 +24,7 @@ import org.tidewater.protocol.wire.ByteReader;
  */
 final class UsedAttempts {
   private static final long SECOND_MILLIS = 1_000;
+private static final int RECENT = 4;
 
   /** A row, and its place in an index that may have just doubled. */
   private static final int ATTEMPT_BYTES = 72;
@@ -57,7 +59,7 @@ final class UsedAttempts {
   }
 
   /** None is ever removed, so the rows are in the same order on every replica. */
-  private record Second(Rows<Void> rows, Index index) {}
+  private record Second(long endMillis, Rows<Void> rows, Index index) {}
 
   /** By the whole second at which all of its cut-offs have passed. */
   private final NavigableMap<Long, Second> seconds = new TreeMap<>();
@@ -66,10 +68,8 @@ final class UsedAttempts {
   private long earliestMillis = Long.MAX_VALUE;
   private long size;
 
-  /** Nearly every look-up is for the same set as the last. */
-  private @Nullable Second latest;
-
-  private long latestMillis;
+  /** Sets that were lately wanted, by their seconds' lowest bits. Look-ups go to and fro. */
+  private final @Nullable Second[] recent = new Second[RECENT];
 
   UsedAttempts(Salt salt) {
     this.salt = salt;
@@ -114,17 +114,19 @@ final class UsedAttempts {
   }
 
   private @Nullable Second find(long endMillis) {
-    if (latest == null || latestMillis != endMillis) {
-      latest = seconds.get(endMillis);
-      latestMillis = endMillis;
+    int place = (int) (endMillis / SECOND_MILLIS) & (RECENT - 1);
+    Second second = recent[place];
+    if (second == null || second.endMillis() != endMillis) {
+      second = seconds.get(endMillis);
+      recent[place] = second;
     }
-    return latest;
+    return second;
   }
 
   private Second at(long endMillis) {
     Second second = find(endMillis);
     if (second == null) {
-      second = new Second(new Rows<>(Member.WIDTH), new Index(expected(endMillis)));
+      second = new Second(endMillis, new Rows<>(Member.WIDTH), new Index(expected(endMillis)));
       seconds.put(endMillis, second);
       earliestMillis = Math.min(earliestMillis, endMillis);
     }
@@ -140,7 +142,7 @@ final class UsedAttempts {
   void forgetUpTo(long decidingMillis) {
     while (earliestMillis <= decidingMillis) {
       size -= seconds.pollFirstEntry().getValue().rows().size();
-      latest = null;
+      Arrays.fill(recent, null);
       earliestMillis = seconds.isEmpty() ? Long.MAX_VALUE : seconds.firstKey();
     }
   }

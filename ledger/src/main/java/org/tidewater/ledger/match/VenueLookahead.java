@@ -1,5 +1,7 @@
 package org.tidewater.ledger.match;
 
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.ledger.table.Digests;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.HoldingLookahead;
 import org.tidewater.ledger.link.Link;
@@ -24,126 +26,144 @@ public final class VenueLookahead {
   private final Decisions decisions;
   private final HoldingLookahead holdings;
 
-  /** Its holdings are few, and stay in the cache. The depository has hardly any decisions. */
-  private final boolean isCash;
+  /** Null at the depository. The cash root's holdings are few, and stay in the cache. */
+  private final @Nullable Hashes wanted;
 
-  // Of each message.
-  private final long[] digests;
-  private final boolean[] settles;
-  private int messages;
-  private int newRecords;
+  // Of the messages, by what they do, so that no loop has to ask.
+  private final Digests offers;
+  private final Digests locks;
+  private final Digests outcomes;
+  private final Digests buyers;
 
   // Of each LOCK.
   private final long[] attempts;
   private final @Nullable Index[] attemptSets;
-  private int locks;
 
-  // Of each record that they name.
+  /** Of the records that they name. Those that may settle come first. */
   private final int[] slots;
-  private final boolean[] isPosted;
+
+  private int found;
 
   VenueLookahead(
-      Tree tree, Relay relay, Matcher matcher, HoldingLookahead holdings, int mostMessages) {
-    this.isCash = tree == Tree.CASH;
+      Relay relay, Matcher matcher, @Nullable Hashes wanted, HoldingLookahead holdings, int mostMessages) {
     this.relay = relay;
     this.records = relay.records();
     this.used = matcher.used();
     this.decisions = matcher.decisions();
+    this.wanted = wanted;
     this.holdings = holdings;
-    this.digests = new long[mostMessages];
-    this.settles = new boolean[mostMessages];
+    this.offers = new Digests(mostMessages);
+    this.locks = new Digests(mostMessages);
+    this.outcomes = new Digests(mostMessages);
+    this.buyers = new Digests(mostMessages);
     this.attempts = new long[mostMessages];
     this.attemptSets = new Index[mostMessages];
     this.slots = new int[SIDES * mostMessages];
-    this.isPosted = new boolean[SIDES * mostMessages];
   }
 
   public void note(Link sender, MessageView message) {
-    note(message.hash(), false);
+    HashLock hash = message.hash();
+    long digest = records.digestOf(hash);
     if (message.type() == MessageView.Type.EXPECT) {
-      newRecords++;
+      offers.add(digest);
+      noteBuyer(hash);
     } else if (message.type() == MessageView.Type.LOCK) {
-      newRecords++;
-      attemptSets[locks] = used.indexOf(message.cutoffMillis());
-      attempts[locks++] = used.digestOf(message.hash(), message.cutoffMillis());
-      if (!isCash) {
+      attemptSets[locks.size()] = used.indexOf(message.cutoffMillis());
+      attempts[locks.size()] = used.digestOf(hash, message.cutoffMillis());
+      locks.add(digest);
+      if (wanted == null) {
         relay.noteOmnibus(sender.number(), message.asset(), holdings);
       }
+    } else {
+      outcomes.add(digest);
     }
   }
 
-  /** A trade's MATCHED has further to come than its CLAIM, so that is what decides it. */
   public void note(Message message) {
     if (message instanceof Message.Matched shares) {
-      note(shares.attempt().hash(), true);
+      outcomes.add(records.digestOf(shares.attempt().hash()));
     } else if (message instanceof Message.Decided decided) {
-      note(decided.attempt().hash(), true);
+      outcomes.add(records.digestOf(decided.attempt().hash()));
     } else if (message instanceof Message.Wanted buyer) {
-      note(buyer.hash(), false);
+      outcomes.add(records.digestOf(buyer.hash()));
+      noteBuyer(buyer.hash());
+    } else if (message instanceof Message.Unwanted buyer) {
+      noteBuyer(buyer.hash());
     }
   }
 
-  private void note(HashLock hash, boolean settlesIt) {
-    settles[messages] = settlesIt;
-    digests[messages++] = records.digestOf(hash);
+  private void noteBuyer(HashLock hash) {
+    if (wanted != null && wanted.size() > 0) {
+      buyers.add(wanted.digestOf(hash));
+    }
   }
 
   /** Sums what it loads, and forgets the messages. Each step waits only for the one before. */
   public long load() {
     long sum = loadKeys();
-    int found = findRecords();
+    found = 0;
+    find(outcomes, false);
+    int receivers = found;
+    find(outcomes, true);
+    int settling = found;
+    find(locks, false);
+    if (decisions.waitingLocks() > 0) {
+      find(offers, true);
+    }
     for (int i = 0; i < found; i++) {
       sum += records.rows().touch(slots[i]);
     }
-    if (isCash) {
-      sum += loadDecisions(found);
+    if (wanted != null) {
+      sum += wanted.touchRows(buyers) + loadDecisions(receivers);
     } else {
-      noteHoldings(found);
+      noteHoldings(settling);
     }
-    messages = 0;
-    newRecords = 0;
-    locks = 0;
+    offers.clear();
+    locks.clear();
+    outcomes.clear();
     return sum;
   }
 
   private long loadKeys() {
-    long sum = records.index().touch(digests, messages);
-    for (int i = 0; i < locks; i++) {
+    long sum = touch(outcomes) + touch(locks) + touch(offers);
+    for (int i = 0; i < locks.size(); i++) {
       Index set = attemptSets[i];
       sum += set == null ? 0 : set.touch(attempts[i]);
     }
-    return sum + records.rows().touchFree(newRecords) + (isCash ? decisions.touchFree(locks) : 0);
+    sum += records.rows().touchFree(offers.size() + locks.size());
+    return wanted == null ? sum : sum + wanted.touchKeys(buyers) + decisions.touchFree(locks.size());
   }
 
-  private int findRecords() {
-    Index index = records.index();
-    int found = 0;
-    for (int i = 0; i < messages; i++) {
-      slots[found] = index.guess(digests[i]);
-      isPosted[found] = settles[i];
-      found += slots[found] == Rows.NONE ? 0 : 1;
-      if (settles[i]) {
-        slots[found] = index.guess(Records.ofPayers(digests[i]));
-        isPosted[found] = true;
-        found += slots[found] == Rows.NONE ? 0 : 1;
-      }
-    }
-    return found;
-  }
-
-  private long loadDecisions(int found) {
+  private long touch(Digests keys) {
     long sum = 0;
-    for (int i = 0; i < found; i++) {
-      int slot = OpenRecord.decisionSlot(records.rows(), slots[i]);
-      sum += slot == Rows.NONE ? 0 : decisions.touch(slot);
+    for (int i = 0; i < keys.size(); i++) {
+      sum += records.index().touch(keys.get(i));
     }
     return sum;
   }
 
-  private void noteHoldings(int found) {
+  private void find(Digests keys, boolean arePayers) {
+    for (int i = 0; i < keys.size(); i++) {
+      slots[found] = records.index().guess(arePayers ? Records.ofPayers(keys.get(i)) : keys.get(i));
+      found += slots[found] == Rows.NONE ? 0 : 1;
+    }
+  }
+
+  private long loadDecisions(int receivers) {
     Rows<Void> rows = records.rows();
-    for (int i = 0; i < found; i++) {
-      if (isPosted[i] && !OpenRecord.isOwn(rows, slots[i])) {
+    long sum = 0;
+    for (int i = 0; i < receivers; i++) {
+      // A guess may have found another hash's payer.
+      int slot = OpenRecord.decisionSlot(rows, slots[i]);
+      sum += slot == Rows.NONE || OpenRecord.direction(rows, slots[i]) == Direction.OUT ? 0 : decisions.touch(slot);
+    }
+    return sum;
+  }
+
+  private void noteHoldings(int settling) {
+    Rows<Void> rows = records.rows();
+    for (int i = 0; i < settling; i++) {
+      if (!OpenRecord.isOwn(rows, slots[i])) {
         relay.noteOmnibus(
             OpenRecord.holderSlot(rows, slots[i]), OpenRecord.asset(rows, slots[i]), holdings);
       }

@@ -295,6 +295,7 @@ public final class OpenRecord extends Row {
     return (int) rows.peek(slot, HOLDER);
   }
 
+  /** Of a receiver. */
   public static int decisionSlot(Rows<Void> rows, int slot) {
     return rows.peek(slot, VENUE) != 0 ? (int) rows.peek(slot, DECISION) - 1 : Rows.NONE;
   }
@@ -304,7 +305,7 @@ public final class OpenRecord extends Row {
   }
 
   @SuppressWarnings("EnumOrdinal")
-  static Direction direction(Rows<Void> rows, int slot) {
+ public static Direction direction(Rows<Void> rows, int slot) {
     return rows.peek(slot, STATE) == State.OUTGOING.ordinal() ? Direction.OUT : Direction.IN;
   }
 

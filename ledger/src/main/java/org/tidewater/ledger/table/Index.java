@@ -16,6 +16,8 @@ public final class Index {
   /** A smaller index is kept a quarter full, since each further probe is a mispredicted branch. */
   private static final int SPARSE_BELOW = 1 << 16;
 
+  private static final int USUAL_RUN = 3;
+
   private static final long TAG = -1L << Integer.SIZE;
   private static final long PARITY = 1L << (Integer.SIZE - 1);
   private static final long FREE = 0;
@@ -48,7 +50,8 @@ public final class Index {
 
   /** Only starts a load, so that the cache misses of a batch overlap. */
   public long touch(long digest) {
-    return entries[home(digest)];
+    // A search or a removal often runs on into the next line of the cache.
+    return entries[home(digest)] + entries[wrap(home(digest) + USUAL_RUN)];
   }
 
   /** The same for the first so many digests. */
