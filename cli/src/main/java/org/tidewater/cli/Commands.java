@@ -31,6 +31,7 @@ import org.tidewater.cli.client.NewProfileCommand;
 import org.tidewater.cli.client.OpenCommand;
 import org.tidewater.cli.client.PendingCommand;
 import org.tidewater.cli.client.PrioritiseCommand;
+import org.tidewater.cli.client.ReallocateCommand;
 import org.tidewater.cli.client.RedeemCommand;
 import org.tidewater.cli.client.ReleaseCommand;
 import org.tidewater.cli.client.SendCommand;
@@ -123,6 +124,7 @@ final class Commands {
                   ChangesCommand.class,
                   HoldCommand.class,
                   ReleaseCommand.class,
+                  ReallocateCommand.class,
                   PrioritiseCommand.class,
                   CancelCommand.class,
                   SendCommand.class,

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.util.Locale;
@@ -19,6 +20,7 @@ import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Subtree;
@@ -27,6 +29,7 @@ import org.tidewater.ledger.posting.Action.Verb;
 import org.tidewater.ledger.rulebook.Bulletin;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.rulebook.Instrument;
+import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.CurrencyScales;
@@ -59,6 +62,13 @@ public final class Actions {
 
   private @Nullable Action of(Command.Request request) {
     return switch (request) {
+      case Command.Instruct sent when sent.order().reallocation() > 0 ->
+          new Action(
+              actor,
+              Verb.REALLOCATE,
+              sent.client(),
+              sent.reference().value(),
+              "reallocation " + sent.order().reallocation());
       case Command.Instruct sent ->
           new Action(
               actor,
@@ -104,10 +114,38 @@ public final class Actions {
       case Clearing.StateLeg(var hash, var leg) ->
           plain(Verb.DECIDE_HELD, hash.toString(), "settled for " + text(leg));
       case Command.Publish change -> publish(change.bulletin());
+      case CorporateAction word -> corporate(word);
       case Command.ClearAlarms _ -> plain(Verb.CLEAR_ALARMS, "", "");
       case Approving.SetRule change -> plain(Verb.SET_APPROVAL_RULE, "", text(change.rule()));
       default -> null;
     };
+  }
+
+  private Action corporate(CorporateAction word) {
+    return switch (word) {
+      case CorporateAction.Announce(var terms, var payer) ->
+          plain(Verb.ANNOUNCE_ACTION, word.id(), text(terms) + ", through " + payer);
+      case CorporateAction.Withdraw _ -> plain(Verb.WITHDRAW_ACTION, word.id(), "");
+      case CorporateAction.Pay pay ->
+          plain(Verb.PAY_ACTION, word.id(), pay.total() + " minor units");
+      case CorporateAction.Correct change ->
+          plain(
+              Verb.CORRECT_POSITION,
+              word.id(),
+              change.account() + " held " + change.position() + " units");
+      case CorporateAction.Confirm _ -> plain(Verb.CONFIRM_POSITIONS, word.id(), "");
+    };
+  }
+
+  private static String text(ActionTerms terms) {
+    return "%s of %s for each %s, recorded at %s and paid at %s%s"
+        .formatted(
+            lower(terms.type()),
+            text(terms.currency(), terms.numerator()),
+            text(terms.security(), terms.denominator()),
+            Instant.ofEpochMilli(terms.recordMillis()),
+            Instant.ofEpochMilli(terms.paymentMillis()),
+            terms.exDay() == 0 ? "" : ", ex on " + LocalDate.ofEpochDay(terms.exDay()));
   }
 
   private Action issue(Grant grant) {

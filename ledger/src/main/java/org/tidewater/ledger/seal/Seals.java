@@ -36,6 +36,7 @@ public final class Seals {
 
   private static final byte OF_ENTROPY = 4;
   private static final byte OF_A_DECOY = 5;
+  private static final byte OF_AN_ACTION = 6;
   private static final byte OF_AN_INSTITUTION = 9;
 
   /** What a memo says. */
@@ -244,6 +245,25 @@ public final class Seals {
   /** The code that it was made with, unless it is forged. */
   public OptionalInt open(Seal seal, Subject subject) {
     return hasKey() && seal.isPresent() ? mac(subject).open(0, seal.bits()) : OptionalInt.empty();
+  }
+
+  /** A secret of a corporate action's, which these books give again after any loss. */
+  public Secret derive(ByteWriter subject, Hasher hasher) {
+    return hasher.mac(key == null ? new Secret(0, 0, 0, 0) : key, OF_AN_ACTION, subject.toArray());
+  }
+
+  /** A seal on any bytes. */
+  public Seal seal(ByteWriter subject, int code, Hasher hasher) {
+    Secret mac = derive(subject, hasher);
+    return new Seal(mac.word0() + (mac.word1() | 1) * Integer.toUnsignedLong(code));
+  }
+
+  public OptionalInt open(Seal seal, ByteWriter subject, Hasher hasher) {
+    Secret mac = derive(subject, hasher);
+    long code = (seal.bits() - mac.word0()) * Macs.inverse(mac.word1() | 1);
+    return hasKey() && code >>> Integer.SIZE == 0
+        ? OptionalInt.of((int) code)
+        : OptionalInt.empty();
   }
 
   private Macs mac(Subject subject) {

@@ -27,6 +27,8 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
 import org.tidewater.ledger.context.Sweeps;
+import org.tidewater.ledger.corporate.CorporateActions;
+import org.tidewater.ledger.corporate.OwnInstructions;
 import org.tidewater.ledger.feed.Feeds;
 import org.tidewater.ledger.funding.InstructionClaimants;
 import org.tidewater.ledger.funding.Readiness;
@@ -43,7 +45,9 @@ import org.tidewater.ledger.intake.Amendments;
 import org.tidewater.ledger.intake.Controls;
 import org.tidewater.ledger.intake.Dispatch;
 import org.tidewater.ledger.intake.Intake;
+import org.tidewater.ledger.intake.OwnDesk;
 import org.tidewater.ledger.intake.PastRefusals;
+import org.tidewater.ledger.intake.Reallocations;
 import org.tidewater.ledger.intake.Reception;
 import org.tidewater.ledger.intake.References;
 import org.tidewater.ledger.intake.Vetting;
@@ -118,6 +122,7 @@ public final class Parties {
   private final LostWork lostWork;
   private final Precautions precautions;
   private final Feeds feeds;
+  private final CorporateActions actions;
 
   public Parties(
       Context context,
@@ -130,7 +135,8 @@ public final class Parties {
       Restrictions restrictions,
       Roster roster,
       Publisher publisher,
-      Rebuild rebuild) {
+      Rebuild rebuild,
+      Function<OwnInstructions, CorporateActions> newActions) {
     this.context = context;
     this.book = book;
     this.archive = archive;
@@ -153,7 +159,7 @@ public final class Parties {
     // What an instruction may wait for. The order of the sweeps is part of a snapshot.
     allocator =
         new Allocator(
-            context, book, new InstructionClaimants(context, table, driver), credentials::hasDesks);
+            context, book, new InstructionClaimants(context, table, driver), credentials.desks());
     readiness = new Readiness(context, lag, allocator);
     Pacer pacer =
         new Pacer(
@@ -263,13 +269,25 @@ public final class Parties {
             departures);
     advance = driver::advance;
     Changes changes =
-        new Changes(context, timers, footprint, allocator, readiness, naming, revocations, driver);
+        new Changes(
+            context,
+            book,
+            timers,
+            footprint,
+            dues,
+            allocator,
+            readiness,
+            naming,
+            revocations,
+            driver);
 
     // Requests.
     PastRefusals refusals = new PastRefusals(archive);
     Amendments amendments =
         new Amendments(table, days, naming, revocations, arrivals, departures, driver, refusals);
-    References references = new References(context, archive, table, views, refusals, amendments);
+    Reallocations reallocations = new Reallocations(table, changes, partials.policies());
+    References references =
+        new References(context, archive, table, views, refusals, amendments, reallocations);
     Vetting vetting =
         new Vetting(
             context, book, archive, credentials, table, footprint, parents, pacer, days, naming);
@@ -300,10 +318,12 @@ public final class Parties {
             claims,
             refusals,
             amendments,
+            reallocations,
             credentials,
             oversight);
     Controls controls =
         new Controls(context, table, changes, references, refusals, oversight.proposals());
+    actions = newActions.apply(new OwnDesk(context, archive, table, footprint, arrivals, intake));
     dispatch =
         new Dispatch(
             context,
@@ -314,6 +334,7 @@ public final class Parties {
             restrictions,
             roster,
             publisher,
+            actions,
             rebuild,
             claims,
             counterparties,
@@ -407,6 +428,10 @@ public final class Parties {
 
   public Reception reception() {
     return reception;
+  }
+
+  public CorporateActions actions() {
+    return actions;
   }
 
   public LostWork lostWork() {
