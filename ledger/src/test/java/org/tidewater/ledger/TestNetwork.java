@@ -136,7 +136,7 @@ final class TestNetwork {
   void add(LedgerConfig config) {
     String name = config.name().value();
     ledgers.put(name, new Ledger(config));
-    twins.put(name, new Ledger(config));
+    twins.put(name, new Ledger(config, new LaggingShelf(), Salt.NONE));
     apply(name, new Command.Open(MAIN));
   }
 

@@ -6,7 +6,7 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /** A handle on a leaf account, or a child's omnibus. Groups are only prefixes of paths. */
-public final class Account {
+public final class Account implements Postable {
   private final Accounts accounts;
   private final int id;
 
@@ -18,7 +18,7 @@ public final class Account {
     this.id = id;
   }
 
-  /** Names it in this replica's memory only, for {@link Book#account}. */
+  @Override
   public int id() {
     accounts.visits++;
     return id;
@@ -29,12 +29,12 @@ public final class Account {
     return accounts.names.path(id);
   }
 
-  /** Writes its path as {@link org.tidewater.ledger.tape.Compact} text. */
+  @Override
   public void writePath(ByteWriter out) {
     accounts.names.write(id, out);
   }
 
-  /** The hash code of its path's text, which is the same on every replica. */
+  @Override
   public int pathHash() {
     if (pathHash == 0) {
       pathHash = accounts.names.hash(id);
@@ -76,6 +76,11 @@ public final class Account {
   /** Where it last appears on a tape. See {@link Trails}. */
   public int trailEnd(Trails.Kind kind) {
     return accounts.trails.last(id, kind);
+  }
+
+  @Override
+  public int extendPostings(int stretch) {
+    return extendTrail(Trails.Kind.POSTINGS, stretch);
   }
 
   /** Notes that it appears at this place, and returns where it did before. */

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.posting;
 
+import org.tidewater.ledger.tape.Behind;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -57,6 +58,9 @@ public final class Journal {
   private final Shelf shelf;
   private final Shipments shipments = new Shipments();
   private final LineWriter lines;
+  /** Null if every posting is written at once. Call {@link #catchUp} before any other line. */
+  private final @Nullable PostingQueue queue;
+
   private final Deque<Checkpoint> checkpoints = new ArrayDeque<>(List.of(Checkpoint.BEGINNING));
   private final RetentionClock clock;
 
@@ -81,14 +85,35 @@ public final class Journal {
     this.clock = new RetentionClock(keepMillis());
     this.tape = new Tape(Series.POSTINGS, shelf, context.limits().pageBytes());
     Role role = context.config().role();
-    this.lines = new LineWriter(book, tape, role.isIn(Tree.SECURITIES) && role.isIn(Tree.CASH));
+    boolean booksBothLegs = role.isIn(Tree.SECURITIES) && role.isIn(Tree.CASH);
+    this.lines = new LineWriter(book, tape, booksBothLegs);
+    // An institution posts to its own accounts, and looks ahead into the writer.
+    Behind behind = booksBothLegs ? null : shelf.behind();
+    this.queue = behind == null ? null : new PostingQueue(behind, lines, tape);
     this.worthwhileAt = spacing(0);
   }
 
   /** Records a change that the book has just made. */
   public void post(Account account, Asset asset, long amount, long balance, Cause cause) {
-    lines.post(context.nowMillis(), account, asset, amount, balance, cause);
+    long nowMillis = context.nowMillis();
+    if (queue == null || !queue.offer(nowMillis, account, asset, amount, balance, cause)) {
+      catchUp();
+      lines.post(nowMillis, account, asset, amount, balance, cause);
+    }
     noteChange();
+  }
+
+  /** Afterwards the tape, and the book's trails, have every posting. */
+  public void catchUp() {
+    if (queue != null) {
+      queue.catchUp();
+    }
+  }
+
+  public void endEntry() {
+    if (queue != null) {
+      queue.endEntry();
+    }
   }
 
   /** Only starts the loads of where so many more lines will go. */
@@ -102,7 +127,8 @@ public final class Journal {
   }
 
   public void record(Action action) {
-    lines.record(context.nowMillis(), action);
+    catchUp();
+lines.record(context.nowMillis(), action);
     noteChange();
   }
 
@@ -122,8 +148,10 @@ public final class Journal {
       lines.beginCheckpoint();
     } else if (hasShippedPages()) {
       forgetOld();
-    }
-    tape.checkAll();
+ }
+ if (queue == null || queue.hasCaughtUp()) {
+tape.checkAll();
+}
   }
 
   /** A store may delete old objects by the date, so even an idle ledger must forget their pages. */
@@ -137,15 +165,20 @@ public final class Journal {
   }
 
   private boolean hasShippedPages() {
-    return shipments.endPage() > 0 && shipments.endPage() > tape.extent().first();
+    return shipments.endPage() > 0 && shipments.endPage() > tape.firstPage();
   }
 
   private boolean isCheckpointDue() {
-    int share = tape.end() >= worthwhileAt ? MOST_CHECKPOINTS : FEWEST_CHECKPOINTS;
-    return changedMillis != NONE && context.nowMillis() - changedMillis > foundingMillis() / share;
+    long sinceMillis = context.nowMillis() - changedMillis;
+    if (changedMillis == NONE || sinceMillis <= foundingMillis() / MOST_CHECKPOINTS) {
+      return false;
+    }
+    catchUp();
+    return tape.end() >= worthwhileAt || sinceMillis > foundingMillis() / FEWEST_CHECKPOINTS;
   }
 
   private void carrySome() {
+catchUp();
     for (long work = 0; work < CARRIED_PER_COMMAND; ) {
       Account account = book.accountAfter(lines.carried());
       if (account == null) {
@@ -197,7 +230,8 @@ public final class Journal {
   }
 
   public Result note(Command.Shipped pages) {
-    shipments.add(pages, tape.extent());
+    catchUp();
+shipments.add(pages, tape.extent());
     return Result.DONE;
   }
 
@@ -225,12 +259,13 @@ public final class Journal {
             && !readings.isEmpty()
             && clock.millis() - readings.getFirst()
                 >= keepMillis() - foundingMillis() / WARNING_SHARE;
-    Extent shipped = new Extent(Series.POSTINGS, tape.extent().first(), extent().first());
+    Extent shipped = new Extent(Series.POSTINGS, tape.firstPage(), firstOwnPage());
     return new OldPostings(shipped, shipments::tagOf, expiring);
   }
 
   /** All that is kept now, for any thread to read. */
   public Postings freeze() {
+catchUp();
     return new Postings(shipments.complete(tape.freeze(), shelf), List.copyOf(checkpoints));
   }
 
@@ -242,8 +277,12 @@ public final class Journal {
 
   /** The pages that a replica's own disk must hold. */
   public Extent extent() {
-    Extent kept = tape.extent();
-    return new Extent(Series.POSTINGS, Math.max(kept.first(), shipments.endPage()), kept.end());
+    catchUp();
+    return new Extent(Series.POSTINGS, firstOwnPage(), tape.extent().end());
+  }
+
+  private long firstOwnPage() {
+    return Math.max(tape.firstPage(), shipments.endPage());
   }
 
   public List<Section> sections() {

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.posting;
 
+import org.tidewater.ledger.book.Postable;
 import static org.tidewater.ledger.posting.LineFormat.SLOTS;
 
 import java.nio.charset.StandardCharsets;
@@ -68,7 +69,7 @@ final class LineWriter {
     findStretch();
   }
 
-  void post(long nowMillis, Account account, Asset asset, long amount, long balance, Cause cause) {
+  void post(long nowMillis, Postable account, Asset asset, long amount, long balance, Cause cause) {
     makeSlots();
     int accountSlot = slotOf(account.pathHash());
     long owner = account.id() + 1L;
@@ -127,10 +128,10 @@ final class LineWriter {
     }
   }
 
-  private void writeAccount(Account account, ByteWriter line) {
+  private void writeAccount(Postable account, ByteWriter line) {
     account.writePath(line);
     if (hasTrails()) {
-      writeLink(account.extendTrail(Trails.Kind.POSTINGS, stretch), line);
+      writeLink(account.extendPostings(stretch), line);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.tape;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.List;
 
@@ -25,6 +26,11 @@ public interface Shelf {
    */
   default byte[] readUnchecked(Series series, long page, int offset, int length) {
     return Arrays.copyOfRange(read(series, page), offset, offset + length);
+  }
+
+  /** Null unless pages of postings may be made and written there. */
+  default @Nullable Behind behind() {
+    return null;
   }
 
   /** Reads postings that have moved to the object store. It may wait long, and on one thread. */

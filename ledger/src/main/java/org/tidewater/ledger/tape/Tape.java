@@ -187,9 +187,14 @@ public final class Tape {
     start.set(address);
   }
 
+  /** The first page that holds something that is kept. It reads nothing that appending changes. */
+  public long firstPage() {
+    return start.get() / payloadBytes;
+  }
+
   /** The sealed pages that hold something that is kept. */
   public Extent extent() {
-    return new Extent(series, start.get() / payloadBytes, tailPage);
+    return new Extent(series, firstPage(), tailPage);
   }
 
   /** Reads all that is kept. Nothing may be appended meanwhile. */
@@ -199,7 +204,7 @@ public final class Tape {
 
   /** Reads the kept records that start on one page. Nothing may be appended meanwhile. */
   public TapeReader readPage(long number) {
-    if (number < start.get() / payloadBytes) {
+    if (number < firstPage()) {
       return new TapeReader(this::page, pageBytes, start(), start(), start());
     }
     return new FrozenTape(this::page, pageBytes, end()).readPage(number, start.get());

@@ -1,5 +1,7 @@
 package org.tidewater.replica.port;
 
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.tape.Behind;
 /** Runs slow work away from the loop. */
 public interface Background {
   /**
@@ -21,6 +23,14 @@ public interface Background {
   /** Like {@link #execute}, for work that waits on a far service and must hold up no other. */
   default void executeApart(Runnable work, Runnable completion) {
     execute(work, completion);
+  }
+
+  /**
+   * For one ledger's postings, on a thread that other work never holds up. Null if there is no core
+   * to spare.
+   */
+  default @Nullable Behind newBehind() {
+    return null;
   }
 
   /** Work that has been begun. */

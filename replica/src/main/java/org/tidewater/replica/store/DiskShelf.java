@@ -1,5 +1,6 @@
 package org.tidewater.replica.store;
 
+import org.tidewater.ledger.tape.Behind;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
@@ -45,12 +46,12 @@ public final class DiskShelf implements Shelf {
   private static final int FIRST_LARGE_LEVEL = 4;
 
   private static final int FILES_IN_A_LARGE_ONE = 8;
-  private static final int MOST_OPEN_FILES = 256;
+  
 
   /** Of each series, at a start. */
   private static final int CHECKED_PAGES = 1_024;
 
-  private record FileId(Series series, long number) {}
+  
 
   /** Less than any disk writes at once. */
   private static final byte[] BLANK = new byte[64];
@@ -64,17 +65,21 @@ public final class DiskShelf implements Shelf {
   /** No two pages share a page of the disk, or a torn write of one could damage a synced one. */
   private final int slotBytes;
 
-  /** Of the thread that writes. */
-  private final List<Extent> unsynced = new ArrayList<>();
+  /** The loop's. It writes postings too, unless they are written {@link #behind}. */
+  private final PageWriter writer;
 
-  /** How many blanks pad each unsynced page of postings that has any. Of the same thread. */
+  /** Whoever uses it waits first for all that is behind. */
+  private final PageWriter postingsWriter;
+
+  private final @Nullable Behind behind;
+
+  /** How many blanks pad each unsynced page of postings that has any. It goes with their writer. */
   private final Map<Long, Long> unsyncedBlanks = new HashMap<>();
 
   /** For each tape, the file before which all have been deleted. Of the thread that discards. */
   private final Map<Series, Long> firstFiles = new EnumMap<>(Series.class);
 
-  /** The longest unused first. Of the thread that writes. */
-  private final SequencedMap<FileId, Disk.File> openFiles = new LinkedHashMap<>(16, 0.75f, true);
+  
 
   private final Queue<List<Extent>> holds = new ConcurrentLinkedQueue<>();
   private final AtomicReference<@Nullable Extent> lost = new AtomicReference<>();
@@ -86,7 +91,14 @@ public final class DiskShelf implements Shelf {
           };
 
   public DiskShelf(Disk disk, LedgerConfig config) {
+    this(disk, config, null);
+  }
+
+  DiskShelf(Disk disk, LedgerConfig config, @Nullable Behind behind) {
     this.disk = disk;
+    this.behind = behind;
+    this.writer = new PageWriter(disk);
+    this.postingsWriter = behind == null ? writer : new PageWriter(disk);
     this.ledger = config.name();
     this.pageBytes = config.limits().pageBytes();
     this.slotBytes = Math.max(pageBytes, Disk.PAGE_BYTES);
@@ -130,23 +142,25 @@ public final class DiskShelf implements Shelf {
     } finally {
       var _ = brand(series, bytes);
     }
-    noteUnsynced(series, page);
-    long blanks = series == Series.POSTINGS ? blanksIn(bytes) : 0;
+    writerOf(series).noteUnsynced(series, page);
+long blanks = series == Series.POSTINGS ? blanksIn(bytes) : 0;
     if (blanks > 0) {
       unsyncedBlanks.put(page, blanks);
     }
   }
 
-  /** Pages are mostly written in order, so each tape's make one run. */
-  private void noteUnsynced(Series series, long page) {
-    for (int i = unsynced.size() - 1; i >= 0; i--) {
-      Extent run = unsynced.get(i);
-      if (run.series() == series && run.end() == page) {
-        unsynced.set(i, new Extent(series, run.first(), page + 1));
-        return;
-      }
+  private PageWriter writerOf(Series series) {
+    if (series != Series.POSTINGS) {
+      return writer;
+    } else if (behind != null) {
+      behind.await();
     }
-    unsynced.add(new Extent(series, page, page + 1));
+    return postingsWriter;
+  }
+
+  @Override
+  public @Nullable Behind behind() {
+    return behind;
   }
 
   @Override
@@ -172,27 +186,13 @@ public final class DiskShelf implements Shelf {
   }
 
   private Disk.File keptOpen(Series series, long page) throws IOException {
-    FileId id = new FileId(series, page / pagesPerFile(series));
-    Disk.File file = openFiles.get(id);
-    if (file == null) {
-      if (openFiles.size() == MOST_OPEN_FILES) {
-        openFiles.pollFirstEntry().getValue().close();
-      }
-      file = disk.open(fileName(series, page));
-      openFiles.put(id, file);
-    }
-    return file;
+    return writerOf(series).keptOpen(series, page / pagesPerFile(series), () -> fileName(series, page));
   }
 
   /** Any that has been deleted keeps its room on the disk until then. */
   public void closeFiles() {
-    try {
-      while (!openFiles.isEmpty()) {
-        openFiles.pollFirstEntry().getValue().close();
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    writerOf(Series.POSTINGS).closeFiles();
+writer.closeFiles();
   }
 
   /**
@@ -389,13 +389,15 @@ public final class DiskShelf implements Shelf {
   }
 
   public long unsyncedBytes() {
-    return pageBytes * unsynced.stream().mapToLong(run -> run.end() - run.first()).sum();
+    return pageBytes * (writer.unsyncedPages() + (behind == null ? 0 : postingsWriter.unsyncedPages()));
   }
 
   /** What has been written since the last call, to be made durable on any thread. */
   public Unsynced takeUnsynced() {
-    Unsynced taken = new Unsynced(List.copyOf(unsynced), Map.copyOf(unsyncedBlanks));
-    unsynced.clear();
+    List<Extent> pages = new ArrayList<>();
+    writerOf(Series.POSTINGS).moveUnsyncedTo(pages);
+    writer.moveUnsyncedTo(pages);
+    Unsynced taken = new Unsynced(pages, Map.copyOf(unsyncedBlanks));
     unsyncedBlanks.clear();
     return taken;
   }

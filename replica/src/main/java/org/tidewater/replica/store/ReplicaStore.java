@@ -1,5 +1,6 @@
 package org.tidewater.replica.store;
 
+import org.tidewater.ledger.tape.Behind;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -59,14 +60,13 @@ public final class ReplicaStore {
       WriteAheadLog wal,
       Snapshots snapshots,
       BackgroundDiskWork diskWork,
-      Disk disk,
-      Salt salt) {
+      Disk disk, @Nullable Behind behind, Salt salt) {
     this.salt = salt;
     this.config = config;
     this.wal = wal;
     this.snapshots = snapshots;
     this.diskWork = diskWork;
-    this.shelf = new DiskShelf(disk, config);
+    this.shelf = new DiskShelf(disk, config, behind);
     this.diskReplay = new DiskReplay(disk, config, shelf, salt);
     startFromNothing();
   }

@@ -1,5 +1,7 @@
 package org.tidewater.server.loop;
 
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.tape.Behind;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -17,10 +19,13 @@ public final class BackgroundThreads implements Background, AutoCloseable {
   private final ExecutorService threads;
   private final ExecutorService urgent;
   private final ExecutorService apart;
-  private final Consumer<Throwable> onFailure;
+  private final @Nullable ExecutorService postings;
+private final Consumer<Throwable> onFailure;
 
-  public BackgroundThreads(String name, Executor loop, Consumer<Throwable> onFailure) {
+  /** With a core to spare, it also writes postings behind the loop. */
+public BackgroundThreads(String name, Executor loop, boolean hasCoreToSpare, Consumer<Throwable> onFailure) {
     this.loop = loop;
+    postings = hasCoreToSpare ? Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name(name + "-postings").factory()) : null;
     this.onFailure = onFailure;
     threads =
         Executors.newFixedThreadPool(THREADS, Thread.ofPlatform().daemon().name(name).factory());
@@ -72,6 +77,11 @@ public final class BackgroundThreads implements Background, AutoCloseable {
     };
   }
 
+  @Override
+  public @Nullable Behind newBehind() {
+    return postings == null ? null : new ThreadBehind(postings, onFailure);
+  }
+
   private void onLoop(Runnable task) {
     try {
       loop.execute(task);
@@ -85,6 +95,9 @@ public final class BackgroundThreads implements Background, AutoCloseable {
   public void close() {
     apart.shutdown(); // A store that is out must not hold up a stop or a switch.
     urgent.close();
+if (postings != null) {
+postings.close();
+}
     threads.close();
   }
 

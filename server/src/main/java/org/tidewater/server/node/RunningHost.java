@@ -109,7 +109,7 @@ final class RunningHost implements AutoCloseable {
       loop.close();
       throw e;
     }
-    background = new BackgroundThreads(id + "-background", loop.executor(), onHalt);
+    background = new BackgroundThreads(id + "-background", loop.executor(), isAlone(files.config()), onHalt);
     Ports ports =
         new Ports(
             clock,
@@ -153,6 +153,11 @@ final class RunningHost implements AutoCloseable {
     List<LedgerEntry> ledgers =
         node.loops().stream().flatMap(each -> each.ledgers().stream()).toList();
     return ledgers.size() == 1 && ledgers.getFirst().role().isRoot();
+  }
+
+  /** A process that has one ledger is not short of cores for others. */
+  private static boolean isAlone(NodeConfig node) {
+    return node.loops().stream().mapToInt(each -> each.ledgers().size()).sum() == 1;
   }
 
   Connections connections() {

@@ -1,0 +1,19 @@
+package org.tidewater.ledger.tape;
+
+/**
+ * Does a ledger's work in order, but later, and perhaps on another thread. The ledger waits for it
+ * before it looks at anything that this work changes, so no result depends on when it is done.
+ */
+public interface Behind {
+  /** It may first wait, so that little is ever left to do. */
+  void add(Runnable work);
+
+  /**
+   * Returns once all is done, and makes its effects visible. It throws if any work has. Called by
+   * the work itself, it does nothing.
+   */
+  void await();
+
+  /** An entry that makes fewer postings than this is not worth a waking. */
+  int fewestPostings();
+}
