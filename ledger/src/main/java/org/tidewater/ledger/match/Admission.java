@@ -178,7 +178,7 @@ final class Admission {
         Frozen.copyOf(out -> out.writeLong(opened.get()).writeLong(lapsed.get())),
         out ->
             out.writeList(
-                frozen.oldestFirst(record -> slots.get(record.slot())),
+                frozen.oldestFirst(record -> !record.isPayment() && slots.get(record.slot())),
                 (offer, _) -> offer.hash().write(out)),
         out ->
             out.writeList(

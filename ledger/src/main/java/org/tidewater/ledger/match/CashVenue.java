@@ -124,7 +124,7 @@ public final class CashVenue implements Venue {
   }
 
   private void lock(MessageView lock, OpenRecord payment) {
-    OpenRecord seller = relay.records().receiver(lock.hash());
+    OpenRecord seller = relay.records().receiverOf(payment);
     if (lock.tag().isPresent()) {
       bid(lock, payment, seller);
     } else if (seller != null && accepts(seller, payment)) {
@@ -256,8 +256,7 @@ public final class CashVenue implements Venue {
   private void decline(OpenRecord match) {
     Decision bid = bidTakenBy(match);
     if (bid != null) {
-      OpenRecord payment = relay.records().paymentOf(match);
-      matcher.keepWaiting(payment, Stage.DECLINED, bid.tag(), Proof.NONE, bid.refundMillis());
+      matcher.keepWaiting(match.payment(), Stage.DECLINED, bid.tag(), Proof.NONE, bid.refundMillis());
       matcher.refundReceiver(match);
       matcher.endWaits();
     } else {
@@ -302,7 +301,7 @@ public final class CashVenue implements Venue {
 
   /** Timers run before each command, so a match that is still here is before its T. */
   private void decide(OpenRecord match, Secret secret, Memo shares) {
-    OpenRecord payment = relay.records().paymentOf(match);
+    OpenRecord payment = match.payment();
     toSecurities.sendDecided(match, secret, down.memoOf(payment, match));
     matcher.settle(
         match,

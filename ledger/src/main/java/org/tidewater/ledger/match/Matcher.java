@@ -108,6 +108,12 @@ final class Matcher {
     return record != null && isOffer(record) ? record : null;
   }
 
+  /** The same for the hash of a lock that the relay has just recorded. */
+  @Nullable OpenRecord offerFor(OpenRecord payment) {
+    OpenRecord record = records.receiverOf(payment);
+    return record != null && isOffer(record) ? record : null;
+  }
+
   private static boolean isOffer(OpenRecord record) {
     return record.atVenue() == AtVenue.OFFERED || record.atVenue() == AtVenue.BOUND;
   }
@@ -147,7 +153,8 @@ final class Matcher {
   }
 
   /** Keeps a lock that has no receiver until then. A hash must have no other. */
-  void keepWaiting(OpenRecord payment, Stage stage, Tag tag, Proof proof, long refundMillis) {
+  void keepWaiting(OpenRecord lock, Stage stage, Tag tag, Proof proof, long refundMillis) {
+OpenRecord payment = records.kept(lock);
     payment.setAtVenue(AtVenue.WAITING);
     decisions.beginWait(payment, stage, tag, proof, refundMillis);
   }
@@ -218,7 +225,7 @@ OpenRecord lock = records.at(slot);
   }
 
   private void addMatch(OpenRecord record, OpenRecord payment) {
-    record.match(payment);
+    records.match(record, payment);
     (record.kind() == Kind.TRADE ? cutoffs : transferCutoffs).start(record, payment.cutoffMillis());
     openRecords.add(1);
     openAttempts += record.kind() == Kind.TRADE ? 1 : 0;
@@ -231,7 +238,7 @@ OpenRecord lock = records.at(slot);
   }
 
   void settle(OpenRecord match, Secret secret, Receipt.@Nullable Decision decision) {
-    settle(match, records.paymentOf(match), secret, decision);
+    settle(match, match.payment(), secret, decision);
   }
 
   /** The same, for one who has found the payment already. */
@@ -243,7 +250,7 @@ OpenRecord lock = records.at(slot);
 
   void refund(@Nullable OpenRecord match) {
     if (match != null && match.isMatched()) {
-      down.refund(records.paymentOf(match));
+      down.refund(match.payment());
       refundReceiver(match);
     }
   }
@@ -259,7 +266,7 @@ OpenRecord lock = records.at(slot);
   Stream<OpenRecord> heldRecords() {
     return held.stream()
         .map(attempt -> Objects.requireNonNull(match(attempt)))
-        .flatMap(match -> Stream.of(match, records.paymentOf(match)));
+        .flatMap(match -> Stream.of(match, match.payment()));
   }
 
   Section holds() {

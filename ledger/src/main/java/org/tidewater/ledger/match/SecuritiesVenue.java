@@ -101,7 +101,7 @@ public final class SecuritiesVenue implements Venue {
   }
 
   private void lock(OpenRecord payment, HashLock hash, Tag tag, Proof proof) {
-    OpenRecord offer = matcher.offer(hash);
+    OpenRecord offer = matcher.offerFor(payment);
     if (offer != null
         && isCurrent(payment)
         && matcher.fits(offer, payment)

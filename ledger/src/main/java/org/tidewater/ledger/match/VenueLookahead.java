@@ -1,5 +1,6 @@
 package org.tidewater.ledger.match;
 
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.ledger.table.Digests;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +18,7 @@ import org.tidewater.protocol.value.Tree;
 
 /** Loads what some messages are about to need at a root. One search finds both sides of a lock. */
 public final class VenueLookahead {
-  /** A receiver and its payer. */
-  private static final int SIDES = 2;
+  
 
   private final Relay relay;
   private final Records records;
@@ -58,7 +58,7 @@ public final class VenueLookahead {
     this.buyers = new Digests(mostMessages);
     this.attempts = new long[mostMessages];
     this.attemptSets = new Index[mostMessages];
-    this.slots = new int[SIDES * mostMessages];
+    this.slots = new int[mostMessages];
   }
 
   public void note(Link sender, MessageView message) {
@@ -104,8 +104,7 @@ public final class VenueLookahead {
     found = 0;
     find(outcomes, false);
     int receivers = found;
-    find(outcomes, true);
-    int settling = found;
+    
     find(locks, false);
     if (decisions.waitingLocks() > 0) {
       find(offers, true);
@@ -116,8 +115,8 @@ public final class VenueLookahead {
     if (wanted != null) {
       sum += wanted.touchRows(buyers) + loadDecisions(receivers);
     } else {
-      noteHoldings(settling);
-    }
+      noteHoldings(receivers);
+}
     offers.clear();
     locks.clear();
     outcomes.clear();
@@ -130,7 +129,7 @@ public final class VenueLookahead {
       Index set = attemptSets[i];
       sum += set == null ? 0 : set.touch(attempts[i]);
     }
-    sum += records.rows().touchFree(offers.size() + locks.size());
+    sum += records.rows().touchFree(offers.size());
     return wanted == null ? sum : sum + wanted.touchKeys(buyers) + decisions.touchFree(locks.size());
   }
 
@@ -160,12 +159,14 @@ public final class VenueLookahead {
     return sum;
   }
 
-  private void noteHoldings(int settling) {
+  private void noteHoldings(int receivers) {
     Rows<Void> rows = records.rows();
-    for (int i = 0; i < settling; i++) {
-      if (!OpenRecord.isOwn(rows, slots[i])) {
-        relay.noteOmnibus(
-            OpenRecord.holderSlot(rows, slots[i]), OpenRecord.asset(rows, slots[i]), holdings);
+    for (int i = 0; i < receivers; i++) {
+      int payer = OpenRecord.payerSlot(rows, slots[i]);
+      if (payer != Rows.NONE && !OpenRecord.isOwn(rows, slots[i])) {
+        Asset asset = OpenRecord.asset(rows, slots[i]);
+        relay.noteOmnibus(payer, asset, holdings);
+        relay.noteOmnibus(OpenRecord.holderSlot(rows, slots[i]), asset, holdings);
       }
     }
   }

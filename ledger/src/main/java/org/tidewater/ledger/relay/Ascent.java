@@ -105,7 +105,12 @@ final class Ascent {
   private @Nullable OpenRecord lock(Holder holder, MessageView lock) {
     ResolvedLeg stake = holder.stake(lock.leg());
     boolean isAdmitted = gate.admitsLock(holder, lock) && stake.isFunded();
-    OpenRecord record = isAdmitted ? records.addIfFirst(holder, lock) : null;
+    // The venue takes a child's lock at once, and one of this ledger's own as an errand.
+    boolean isTakenAtOnce = holder instanceof Child && !gate.goesToParent(lock.scope());
+    OpenRecord record =
+        !isAdmitted
+            ? null
+            : isTakenAtOnce ? records.addLooseIfFirst(holder, lock) : records.addIfFirst(holder, lock);
     if (record == null) {
       refuse(
           holder, records.namedBy(lock), new Message.Refunded(tree, lock.attempt(), Direction.OUT));

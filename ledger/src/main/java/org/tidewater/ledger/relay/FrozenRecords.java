@@ -1,5 +1,6 @@
 package org.tidewater.ledger.relay;
 
+import java.util.function.Consumer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -16,7 +17,7 @@ public final class FrozenRecords {
     this.rows = rows;
   }
 
-  public OpenRecord at(int slot) {
+  private OpenRecord at(int slot) {
     return new OpenRecord(rows, slot);
   }
 
@@ -24,11 +25,20 @@ public final class FrozenRecords {
     if (oldestFirst == null) {
       oldestFirst = rows.sortedBy(slot -> at(slot).serial());
     }
-    return Arrays.stream(oldestFirst).mapToObj(this::at).filter(wanted).toList();
+    return Arrays.stream(oldestFirst).boxed().<OpenRecord>mapMulti(this::give).filter(wanted).toList();
   }
 
   /** In an order that differs between replicas. */
   public Stream<OpenRecord> all() {
-    return rows.slots().mapToObj(this::at);
+    return rows.slots().boxed().mapMulti(this::give);
+  }
+
+  /** A match's payment follows its receiver. */
+  private void give(int slot, Consumer<OpenRecord> taker) {
+    OpenRecord record = at(slot);
+    taker.accept(record);
+    if (record.isMatched()) {
+      taker.accept(record.payment());
+    }
   }
 }

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.relay;
 
+import org.tidewater.ledger.context.Invariant;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.seal.Seals;
 import org.tidewater.ledger.table.Row;
@@ -22,7 +23,12 @@ import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Via;
 
-/** An EXPECT or a lock that was passed on. Only the answer from above ends it. */
+/**
+ * An EXPECT or a lock that was passed on. Only the answer from above ends it.
+ *
+ * <p>A match is one row: its receiver's, which also says who pays. The record of that payment is
+ * <em>loose</em>, in no table, and is made again whenever it is wanted.
+ */
 public final class OpenRecord extends Row {
   /** What it stands for. LOCKED turns an EXPECT into the incoming lock. */
   enum State {
@@ -62,6 +68,7 @@ public final class OpenRecord extends Row {
   private static final Field DECLINED = LAYOUT.flag();
   private static final Field WITHDRAWING = LAYOUT.flag();
   private static final Field OWN = LAYOUT.flag();
+private static final Field PAYER_IS_OWN = LAYOUT.flag();
   private static final Field HOLDER = LAYOUT.bits(32);
   private static final Field INDEX_TAG = LAYOUT.bits(32);
   private static final Field ASSET = LAYOUT.word();
@@ -69,15 +76,19 @@ public final class OpenRecord extends Row {
   private static final Field SERIAL = LAYOUT.word();
   private static final Field SEAL = LAYOUT.word();
 
-  /** A record that this ledger decides gets no seal from a parent. */
-  private static final Field DECISION = SEAL;
+  // A record that this ledger decides gets no seal from a parent, so a match has these there.
+  private static final Field PAYER = new Field(SEAL.word(), Integer.SIZE, HOLDER.mask());
+  private static final Field PAYERS_VIA = new Field(SEAL.word(), 0, HOLDER.mask());
 
   private static final Field VIA = LAYOUT.bits(32);
-  private static final Field PAYMENT = LAYOUT.bits(32);
+  private static final Field DECISION = LAYOUT.bits(32);
   static final int WIDTH = LAYOUT.words();
 
   /** Most are found by their hash, which then need not be made again. */
   private @Nullable HashLock knownHash;
+
+  /** Of a loose lock that has just come: the receiver that its hash had then. */
+  @Nullable OpenRecord receiver;
 
   OpenRecord(Rows<Void> rows, int slot) {
     super(rows, slot, WIDTH);
@@ -86,6 +97,44 @@ public final class OpenRecord extends Row {
   /** Adds the record of an EXPECT or a LOCK. */
   OpenRecord(Rows<Void> rows, long serial, Holder holder, MessageView message, long digest) {
     super(rows, WIDTH, Unfilled.ROW);
+    fill(serial, holder, message, digest);
+    filled(WIDTH);
+  }
+
+  /** A loose one. */
+  OpenRecord(long serial, Holder holder, MessageView lock, long digest) {
+    super(WIDTH);
+    fill(serial, holder, lock, digest);
+  }
+
+  /** Gives a loose one a row. */
+  OpenRecord(Rows<Void> rows, OpenRecord loose, long digest) {
+    super(rows, WIDTH, Unfilled.ROW);
+    fillFrom(loose, WIDTH);
+    fill(HOLDER, loose.get(HOLDER));
+    fill(INDEX_TAG, digest >>> Integer.SIZE);
+    filled(WIDTH);
+  }
+
+  /** The payment of a match. It is as old as its receiver. */
+  private OpenRecord(OpenRecord match) {
+    super(WIDTH);
+    knownHash = match.hash();
+    fill(HASH, knownHash);
+    fill(CUTOFF, match.get(CUTOFF));
+    fill(DEADLINE, match.get(DEADLINE));
+    fill(STATE, State.OUTGOING);
+    fill(KIND, match.get(KIND));
+    fill(STEPS_UP, match.get(STEPS_UP));
+    fill(OWN, match.get(PAYER_IS_OWN));
+    fill(HOLDER, match.get(PAYER));
+    fill(ASSET, match.get(ASSET));
+    fill(UNITS, match.get(UNITS));
+    fill(SERIAL, match.get(SERIAL));
+    fill(VIA, match.get(PAYERS_VIA));
+  }
+
+  private void fill(long serial, Holder holder, MessageView message, long digest) {
     knownHash = message.hash();
     fill(HASH, knownHash);
     fill(CUTOFF, message.cutoffMillis());
@@ -101,7 +150,10 @@ public final class OpenRecord extends Row {
     fill(SERIAL, serial);
     fill(SEAL, 0);
     fill(VIA, message.via().bits());
-    filled(WIDTH);
+  }
+
+  boolean isLoose() {
+    return slot() == Rows.NONE;
   }
 
   /** Greater for a younger record. Only the order is the same at every replica. */
@@ -173,21 +225,25 @@ public final class OpenRecord extends Row {
 
   /** Where the venue keeps what it has towards a decision, or {@link Rows#NONE}. */
   public int decisionSlot() {
-    return is(VENUE) ? (int) get(DECISION) - 1 : Rows.NONE;
+    return (int) get(DECISION) - 1;
   }
 
   public void setDecisionSlot(int slot) {
     set(DECISION, slot + 1);
   }
 
-  /** Of one that is {@link AtVenue#MATCHED}: the slot of the lock that pays it. */
-  int paymentSlot() {
-    return (int) get(PAYMENT);
+  /** Of one that is {@link AtVenue#MATCHED}: the lock that pays it. */
+  public OpenRecord payment() {
+    Invariant.check(isMatched(), "a match has no payer");
+    return new OpenRecord(this);
   }
 
-  public void match(OpenRecord payment) {
+  /** The payment has its terms, and its cut-off is to be this one's. */
+  void match(OpenRecord payment) {
     setAtVenue(AtVenue.MATCHED);
-    set(PAYMENT, payment.slot());
+    set(PAYER_IS_OWN, payment.isOwn());
+    set(PAYER, payment.get(HOLDER));
+    set(PAYERS_VIA, payment.get(VIA));
   }
 
   public AtVenue atVenue() {
@@ -295,9 +351,16 @@ public final class OpenRecord extends Row {
     return (int) rows.peek(slot, HOLDER);
   }
 
-  /** Of a receiver. */
+  /** Of a match that a child pays, or else {@link Rows#NONE}. */
+  @SuppressWarnings("EnumOrdinal")
+  public static int payerSlot(Rows<Void> rows, int slot) {
+    return rows.peek(slot, VENUE) == AtVenue.MATCHED.ordinal() && rows.peek(slot, PAYER_IS_OWN) == 0
+        ? (int) rows.peek(slot, PAYER)
+        : Rows.NONE;
+  }
+
   public static int decisionSlot(Rows<Void> rows, int slot) {
-    return rows.peek(slot, VENUE) != 0 ? (int) rows.peek(slot, DECISION) - 1 : Rows.NONE;
+    return (int) rows.peek(slot, DECISION) - 1;
   }
 
   public static Asset asset(Rows<Void> rows, int slot) {

@@ -43,7 +43,9 @@ public final class Records {
   private final Children children;
   private long lastSerial;
   private final CheckedNumber expects = new CheckedNumber();
-  private int ownExpects;
+  private final CheckedNumber locks = new CheckedNumber();
+private final CheckedNumber matches = new CheckedNumber();
+private int ownExpects;
   private int withParent;
 
   Records(Salt salt, Gate gate, Children children) {
@@ -58,7 +60,7 @@ public final class Records {
 
   /** The EXPECT or the incoming lock under this hash. */
   public @Nullable OpenRecord receiver(HashLock hash) {
-    return find(hash, RECEIVER);
+    return findRow(hash, RECEIVER, digestOf(hash));
   }
 
   /** At a root, the lock under this hash that is {@link OpenRecord.AtVenue#WAITING}. */
@@ -90,12 +92,27 @@ public final class Records {
     return message.direction() == Direction.OUT ? message.cutoffMillis() : RECEIVER;
   }
 
-  /** The lock that this ledger's venue has matched to a receiver. */
-  public OpenRecord paymentOf(OpenRecord match) {
-    OpenRecord payment = at(match.paymentSlot());
-    Invariant.check(
-        rows.has(payment.slot()) && payment.hasHash(match.hash()), "a match has no payer");
-    return payment;
+  /** The receiver under the hash of a lock that the venue has been given. */
+  public @Nullable OpenRecord receiverOf(OpenRecord lock) {
+    return lock.isLoose() ? lock.receiver : receiver(lock.hash());
+  }
+
+  /** The venue has matched them. The payment gives up its row, if it has one. */
+  public void match(OpenRecord receiver, OpenRecord payment) {
+    receiver.match(payment);
+    matches.add(1);
+    removeRow(payment);
+  }
+
+  /** The same lock with a row, so that it can outlast this command, or its match. */
+  public OpenRecord kept(OpenRecord lock) {
+    if (!lock.isLoose()) {
+      return lock;
+    }
+    long digest = digestOf(lock.hash(), lock.cutoffMillis());
+    OpenRecord record = new OpenRecord(rows, lock, digest);
+    index.add(digest, record.slot());
+    return record;
   }
 
   private @Nullable OpenRecord lock(HashLock hash, long cutoffMillis, Direction direction) {
@@ -110,7 +127,20 @@ public final class Records {
   }
 
   private @Nullable OpenRecord find(HashLock hash, long qualifier, long digest) {
-    for (int place = index.first(digest); place != Index.END; place = index.next(digest, place)) {
+    OpenRecord record = findRow(hash, qualifier, digest);
+    if (record != null || qualifier == RECEIVER || !matches.isSet()) {
+      return record;
+    }
+    OpenRecord receiver = receiver(hash);
+    return isPaidUnder(receiver, qualifier) ? requireNonNull(receiver).payment() : null;
+  }
+
+  private static boolean isPaidUnder(@Nullable OpenRecord receiver, long cutoffMillis) {
+    return receiver != null && receiver.isMatched() && receiver.cutoffMillis() == cutoffMillis;
+  }
+
+  private @Nullable OpenRecord findRow(HashLock hash, long qualifier, long digest) {
+ for (int place = index.first(digest); place != Index.END; place = index.next(digest, place)) {
       OpenRecord record = at(index.slot(place));
       if (record.hasHash(hash) && qualifierOf(record) == qualifier) {
         return record;
@@ -168,6 +198,25 @@ public final class Records {
     return record;
   }
 
+  /**
+   * The same for a LOCK that the venue takes at once. Most are matched at once too, so it is loose,
+   * and must be matched, {@link #kept} or removed.
+   */
+  @Nullable OpenRecord addLooseIfFirst(Holder holder, MessageView lock) {
+    long cutoffMillis = lock.cutoffMillis();
+    long receiversDigest = digestOf(lock.hash());
+    long digest = gate.isRoot() ? ofPayers(receiversDigest) : digestOf(lock.hash(), cutoffMillis);
+    OpenRecord receiver = findRow(lock.hash(), RECEIVER, receiversDigest);
+    if (isPaidUnder(receiver, cutoffMillis) || findRow(lock.hash(), cutoffMillis, digest) != null) {
+      return null;
+    }
+    OpenRecord record = new OpenRecord(++lastSerial, holder, lock, digest);
+    record.receiver = receiver;
+    cutoffs.add(cutoffMillis, 1, 0);
+    count(record, 0, 1);
+    return record;
+  }
+
   /** Turns an EXPECT into the lock that answers it. */
   void lockIn(OpenRecord expect, long cutoffMillis) {
     unqueue(expect);
@@ -192,8 +241,17 @@ public final class Records {
     } else {
       count(record, -1, 0);
     }
-    index.remove(record.digest(), record.slot());
-    rows.remove(record.slot());
+    if (record.isMatched()) {
+      matches.add(-1);
+    }
+    removeRow(record);
+  }
+
+  private void removeRow(OpenRecord record) {
+    if (!record.isLoose()) {
+      index.remove(record.digest(), record.slot());
+      rows.remove(record.slot());
+    }
   }
 
   /** Queues all of a child's EXPECTs that are not withdrawn yet. */
@@ -231,7 +289,10 @@ public final class Records {
     withParent += above * (moreExpects + moreLocks);
     if (moreExpects != 0) {
       expects.add(moreExpects);
-    }
+}
+if (moreLocks != 0) {
+locks.add(moreLocks);
+}
     if (record.isOwn()) {
       ownExpects += above * moreExpects;
     } else {
@@ -256,7 +317,7 @@ public final class Records {
   }
 
   int lockCount() {
-    return rows.size() - expects.asInt();
+    return locks.asInt();
   }
 
   CutoffCounts cutoffs() {
@@ -326,7 +387,8 @@ public final class Records {
             });
   }
 
-  void restoreMarks(ByteReader in) {
+  /** Before the venue, while every record has a row. */
+void restoreMarks(ByteReader in) {
     for (int slot : rows.sortedBy(each -> at(each).serial())) {
       at(slot).setVia(Via.read(in));
       at(slot).setSeal(Seal.read(in));

@@ -117,7 +117,7 @@ public final class Relay {
   /** For books that have gone back in time. Nobody is told, and the venue must be made anew. */
   public void forgetRecords() {
     for (OpenRecord frozen : records.freeze().oldestFirst(_ -> true)) {
-      OpenRecord record = records.at(frozen.slot());
+      OpenRecord record = frozen.isLoose() ? frozen : records.at(frozen.slot());
       if (record.isPayment()) {
         book.release(holders.of(record).stake(record.leg()));
       }
@@ -274,7 +274,7 @@ public final class Relay {
         Frozen.copyOf(ascent.withdrawing::write));
   }
 
-  /** It is restored after the relay itself. */
+  /** It is restored after the relay itself, and before the venue. */
   public Section marks(String tag) {
     return new Section(tag, records::storedMarks, records::restoreMarks);
   }

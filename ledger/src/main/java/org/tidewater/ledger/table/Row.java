@@ -48,6 +48,21 @@ public abstract class Row implements Fields {
     this.checksumAt = start + fieldWords;
   }
 
+  /** The same for one that is in no table. Its slot is {@link Rows#NONE}, and nothing checks it. */
+  protected Row(int fieldWords) {
+    this.slot = Rows.NONE;
+    this.words = new long[fieldWords + 1];
+    this.start = 0;
+    this.checksumAt = fieldWords;
+  }
+
+  /** Fills every word as another row has it. The width is given again, as a constant. */
+  protected final void fillFrom(Row other, int fieldWords) {
+    for (int word = 0; word < fieldWords; word++) {
+      words[start + word] = other.words[other.start + word];
+    }
+  }
+
   protected final void fill(RowLayout.Field field, long value) {
     long bits = (value & field.mask()) << field.shift();
     boolean isFirstInWord = field.mask() << field.shift() < 0;
