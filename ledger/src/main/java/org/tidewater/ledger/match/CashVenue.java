@@ -113,7 +113,7 @@ public final class CashVenue implements Venue {
 
   private void expect(HashLock hash, OpenRecord offer) {
     matcher.add(offer);
-    OpenRecord bid = matcher.waiting(hash);
+    OpenRecord bid = matcher.waitingBeside(offer);
     if (bid != null && decisions.at(bid).stage() == Stage.WAITING && takesBid(offer, bid)) {
       Decision marks = matcher.stopWaiting(bid);
       offerBid(offer, bid, marks.tag(), marks.proof(), marks.refundMillis());
@@ -143,7 +143,7 @@ public final class CashVenue implements Venue {
     long nowMillis = context.nowMillis();
     long cutoffMillis = bid.cutoffMillis();
     if (cutoffMillis > context.ladder().cutoff(nowMillis, bid.deadline()).epochMillis()
-        || matcher.waiting(bid.hash()) != null
+        || matcher.waitingBeside(payment) != null
         || (seller != null && bidTakenBy(seller) != null)
         || !matcher.use(bid.hash(), cutoffMillis)) {
       down.refund(payment);

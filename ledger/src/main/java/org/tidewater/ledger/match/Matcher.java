@@ -159,8 +159,8 @@ OpenRecord payment = records.kept(lock);
     decisions.beginWait(payment, stage, tag, proof, refundMillis);
   }
 
-  @Nullable OpenRecord waiting(HashLock hash) {
-    return waitingLocks() > 0 ? records.waiting(hash) : null;
+  @Nullable OpenRecord waitingBeside(OpenRecord record) {
+    return waitingLocks() > 0 ? records.waitingBeside(record) : null;
   }
 
   static boolean isWaiting(OpenRecord record) {

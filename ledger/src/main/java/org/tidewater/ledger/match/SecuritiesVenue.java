@@ -88,7 +88,7 @@ public final class SecuritiesVenue implements Venue {
     if (isWanted(offer)) {
       toCash.send(new Message.Wanted(expect.hash()));
     }
-    OpenRecord early = matcher.waiting(expect.hash());
+    OpenRecord early = matcher.waitingBeside(offer);
     if (early != null) {
       Decision marks = matcher.stopWaiting(early);
       if (expect.tag().isPresent()) {
@@ -130,7 +130,7 @@ public final class SecuritiesVenue implements Venue {
         && toCash.isRemote()
         && lock.kind() == Kind.TRADE
         && isCurrent(lock)
-        && matcher.waiting(lock.hash()) == null) {
+        && matcher.waitingBeside(lock) == null) {
       matcher.keepWaiting(lock, Stage.WAITING, tag, proof, context.nowMillis() + graceMillis);
     } else {
       down.refund(lock);

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.posting;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,7 +16,7 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
- * Has the postings to children's omnibuses written {@link Behind} a busy ledger, an entry's at a
+ * Has the postings to children's omnibuses written {@link Behind} a busy ledger, many at a
  * time. No decision reads a posting, so the ledger goes on. Until {@link #catchUp}, the writer and
  * the end of its tape belong to that work. See journal/threads-under-one-log.md.
  */
@@ -62,6 +64,14 @@ final class PostingQueue {
     }
   }
 
+  /** Waking another thread takes as long as writing hundreds, so this many times the fewest wait. */
+  private static final int BATCHES = 32;
+
+  /** Postings that wait are under no checksum. */
+  private static final int MOST_ENTRIES = 32;
+
+  private static final int RECENT = 64;
+
   private record Posting(
       long millis, StandIn omnibus, Asset asset, long amount, long balance, Cause cause) {}
 
@@ -72,10 +82,14 @@ final class PostingQueue {
   /** By their accounts' ids. There are none while it has caught up. */
   private final Map<Integer, StandIn> standIns = new LinkedHashMap<>();
 
-  /** Of this entry, and not yet handed over. */
+  /** Some of the same, by their ids' lowest bits. */
+  private final @Nullable StandIn[] recent = new StandIn[RECENT];
+
+  /** Not yet handed over. */
   private List<Posting> postings = new ArrayList<>();
 
-  private int offered;
+  private int entries;
+private int offered;
   private boolean isBusy;
 
   PostingQueue(Behind behind, LineWriter lines, Tape tape) {
@@ -97,10 +111,11 @@ final class PostingQueue {
   }
 
   private StandIn standInFor(Account omnibus) {
-    StandIn standIn = standIns.get(omnibus.id());
-    if (standIn == null) {
-      standIn = new StandIn(omnibus);
-      standIns.put(standIn.id(), standIn);
+    int id = omnibus.id();
+    StandIn standIn = recent[id & (RECENT - 1)];
+    if (standIn == null || standIn.id != id) {
+      standIn = standIns.computeIfAbsent(id, _ -> new StandIn(omnibus));
+      recent[id & (RECENT - 1)] = standIn;
     }
     return standIn;
   }
@@ -110,8 +125,10 @@ final class PostingQueue {
   }
 
   void endEntry() {
-    if (!postings.isEmpty()) {
-      List<Posting> all = postings;
+    entries = postings.isEmpty() ? 0 : entries + 1;
+if (entries == MOST_ENTRIES || postings.size() >= BATCHES * behind.fewestPostings()) {
+entries = 0;
+List<Posting> all = postings;
       postings = new ArrayList<>(all.size());
       behind.add(() -> write(all));
     }
@@ -128,6 +145,7 @@ final class PostingQueue {
       postings.clear();
       standIns.values().forEach(StandIn::end);
       standIns.clear();
+Arrays.fill(recent, null);
     }
   }
 

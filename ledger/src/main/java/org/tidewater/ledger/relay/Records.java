@@ -63,9 +63,10 @@ private int ownExpects;
     return findRow(hash, RECEIVER, digestOf(hash));
   }
 
-  /** At a root, the lock under this hash that is {@link OpenRecord.AtVenue#WAITING}. */
-  public @Nullable OpenRecord waiting(HashLock hash) {
-    long digest = ofPayers(digestOf(hash));
+  /** At a root, the lock under this new record's hash that is {@link OpenRecord.AtVenue#WAITING}. */
+  public @Nullable OpenRecord waitingBeside(OpenRecord other) {
+    HashLock hash = other.hash();
+    long digest = other.isPayment() ? other.digest() : ofPayers(other.digest());
     for (int place = index.first(digest); place != Index.END; place = index.next(digest, place)) {
       OpenRecord record = at(index.slot(place));
       if (record.atVenue() == OpenRecord.AtVenue.WAITING && record.hasHash(hash)) {

@@ -39,6 +39,16 @@ final class Blocks {
     }
   }
 
+  /** A step of CBC for each: it encrypts these others, each mixed with what it has just made. */
+  void chain(Blocks next, int blocks) {
+    byte[] mixed = next.plain;
+    byte[] last = encrypted;
+    for (int at = 0; at < blocks * BYTES; at++) {
+      mixed[at] ^= last[at];
+    }
+    next.encrypt(blocks);
+  }
+
   /** Once encrypted, as for the next. */
   long high(int block) {
     return ByteReader.longAt(encrypted, block * BYTES);

@@ -13,51 +13,44 @@ import org.tidewater.protocol.value.Kind;
  * and a forgery passes once in 2^32 tries.
  */
 public final class Macs {
-  /** Of a subject's blocks after its first. */
-  private static final int WORDS = 6;
-
-  private final Blocks blocks;
-  private long[] rest = new long[WORDS];
+  // Each subject's blocks, in the order of its chain.
+  private final Blocks first;
+  private final Blocks second;
+  private final Blocks third;
+  private final Blocks last;
 
   Macs(Cipher cipher) {
-    blocks = new Blocks(cipher);
+    first = new Blocks(cipher);
+    second = new Blocks(cipher);
+    third = new Blocks(cipher);
+    last = new Blocks(cipher);
   }
 
   /** Places count from 0, and none may be skipped. */
   public void set(int place, Seals.Subject subject) {
-    int at = place * WORDS;
-    if (at == rest.length) {
-      rest = Arrays.copyOf(rest, 2 * at);
-    }
     HashLock hash = subject.hash();
-    blocks.set(place, hash.word0(), hash.word1());
-    rest[at] = hash.word2();
-    rest[at + 1] = hash.word3() << Integer.SIZE | Integer.toUnsignedLong(subject.child());
-    rest[at + 2] = subject.position();
-    rest[at + 3] = subject.cutoffMillis() << 1 | (subject.kind() == Kind.TRADE ? 1 : 0);
-    rest[at + 4] = subject.asset().packed();
-    rest[at + 5] = subject.direction() == Direction.OUT ? -subject.units() : subject.units();
+    first.set(place, hash.word0(), hash.word1());
+    second.set(place, hash.word2(), hash.word3() << Integer.SIZE | Integer.toUnsignedLong(subject.child()));
+    third.set(place, subject.position(), subject.cutoffMillis() << 1 | (subject.kind() == Kind.TRADE ? 1 : 0));
+    last.set(place, subject.asset().packed(), subject.direction() == Direction.OUT ? -subject.units() : subject.units());
   }
 
   /** Of the first so many. Each MAC is a chain, so every chain takes a step in each call. */
   public void compute(int count) {
-    blocks.encrypt(count);
-    for (int word = 0; word < WORDS; word += 2) {
-      for (int place = 0, at = word; place < count; place++, at += WORDS) {
-        blocks.set(place, blocks.high(place) ^ rest[at], blocks.low(place) ^ rest[at + 1]);
-      }
-      blocks.encrypt(count);
-    }
+    first.encrypt(count);
+    first.chain(second, count);
+    second.chain(third, count);
+    third.chain(last, count);
   }
 
   /** {@code other} is the code of whoever is on the lock's other side. It is never zero. */
   public long seal(int place, int other) {
-    long seal = blocks.high(place) + (blocks.low(place) | 1) * Integer.toUnsignedLong(other);
+    long seal = last.high(place) + (last.low(place) | 1) * Integer.toUnsignedLong(other);
     return seal == 0 ? 1 : seal;
   }
 
   OptionalInt open(int place, long seal) {
-    long code = (seal - blocks.high(place)) * inverse(blocks.low(place) | 1);
+    long code = (seal - last.high(place)) * inverse(last.low(place) | 1);
     return code >>> Integer.SIZE == 0 ? OptionalInt.of((int) code) : OptionalInt.empty();
   }
 

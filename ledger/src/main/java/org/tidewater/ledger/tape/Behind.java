@@ -14,6 +14,6 @@ public interface Behind {
    */
   void await();
 
-  /** An entry that makes fewer postings than this is not worth a waking. */
+  /** A ledger whose entries make fewer postings than this writes them itself. */
   int fewestPostings();
 }

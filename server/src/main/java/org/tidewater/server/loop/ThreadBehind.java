@@ -10,11 +10,11 @@ import org.tidewater.ledger.tape.Behind;
 
 /** Runs one ledger's postings on another thread. After a failure it runs no more. */
 final class ThreadBehind implements Behind {
-  /** A waking costs the loop about as much as writing a third of these. */
+  /** With entries smaller than this, a loop has time to spare. */
   private static final int FEWEST_POSTINGS = 64;
 
-  /** In entries. A disk that hangs then stops the loop, as it would have at once. */
-  private static final int MOST_BEHIND = 8;
+  /** A disk that hangs then stops the loop, as it would have at once. */
+  private static final int MOST_BEHIND = 4;
 
   private final Executor thread;
   private final Consumer<Throwable> onFailure;
