@@ -43,7 +43,7 @@ final class Applier {
     parts.reception.endEntry();
     parts.parties.endEntry();
     parts.links.endEntry();
-parts.journal.endEntry();
+    parts.journal.endEntry();
     loaded += inputs.loaded();
     mostVisits = Math.max(mostVisits, parts.book.visits() - visits);
     return results;

@@ -11,7 +11,7 @@ final class SnapshotCodec {
   private SnapshotCodec() {}
 
   static Snapshot freeze(Parts parts) {
-parts.journal.catchUp();
+    parts.journal.catchUp();
     Consumer<Consumer<byte[]>> sections = StoredSections.freeze(parts.sections());
     SnapshotHeader header = new SnapshotHeader(parts.extents(), parts.digest.value());
     return new Snapshot(

@@ -338,12 +338,13 @@ final class Trees implements Recovery.Children {
                 () -> relay.freeze(numbers.get()),
                 in -> relay.restore(in, owners))));
     relays.forEach((tree, relay) -> sections.add(relay.marks(tag(tree, "marks"))));
-venues.forEach((tree, venue) -> sections.add(
+    venues.forEach((tree, venue) ->
+        sections.add(
             new Section(
                 tag(tree, "venue"),
                 () -> venue.freeze(relay(tree).records().freeze()),
                 in -> wake(tree).restore(in))));
-    
+
     relays.forEach((tree, relay) -> sections.add(relay.owedRefusals(tag(tree, "refusals"))));
     venues.values().forEach(venue -> sections.addAll(venue.marks()));
     return sections;

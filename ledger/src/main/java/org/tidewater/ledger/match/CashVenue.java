@@ -32,7 +32,6 @@ import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
-import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 
 /** C. It opens each attempt, and its log decides, once, whether that attempt settles. */
@@ -256,7 +255,8 @@ public final class CashVenue implements Venue {
   private void decline(OpenRecord match) {
     Decision bid = bidTakenBy(match);
     if (bid != null) {
-      matcher.keepWaiting(match.payment(), Stage.DECLINED, bid.tag(), Proof.NONE, bid.refundMillis());
+      matcher.keepWaiting(
+          match.payment(), Stage.DECLINED, bid.tag(), Proof.NONE, bid.refundMillis());
       matcher.refundReceiver(match);
       matcher.endWaits();
     } else {

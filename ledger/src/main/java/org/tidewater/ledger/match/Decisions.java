@@ -1,6 +1,5 @@
 package org.tidewater.ledger.match;
 
-import org.tidewater.ledger.table.Timers;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +10,7 @@ import org.tidewater.ledger.table.Row;
 import org.tidewater.ledger.table.RowLayout;
 import org.tidewater.ledger.table.RowLayout.Field;
 import org.tidewater.ledger.table.Rows;
+import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
@@ -34,6 +34,7 @@ final class Decisions {
   private static final Field MEMO_0 = SECRET.word(0);
   private static final Field MEMO_1 = SECRET.word(1);
   private static final Field MEMO_2 = SECRET.word(2);
+
   /** A lock that waits has neither, and keeps its record's slot there. */
   private static final Field LOCK = SECRET.word(0);
 
@@ -45,7 +46,8 @@ final class Decisions {
       super(rows, slot, WIDTH);
     }
 
-    private Decision(Rows<Void> rows, Stage stage, Tag tag, Proof proof, long refundMillis, int lock) {
+    private Decision(
+        Rows<Void> rows, Stage stage, Tag tag, Proof proof, long refundMillis, int lock) {
       super(rows, WIDTH, Unfilled.ROW);
       fill(REFUND, refundMillis);
       fill(STAGE, stage);

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.match;
 
-import org.tidewater.ledger.table.Rows;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Objects;
@@ -21,6 +20,7 @@ import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.CheckedNumber;
 import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
@@ -62,8 +62,6 @@ final class Matcher {
   /** Of transfers' matches. This venue alone decides one, so its own clock ends it too. */
   private final RecordTimers transferCutoffs;
 
-  
-
   private final Decisions decisions = new Decisions();
   private final TidyingPace expiring = new TidyingPace();
   private final UsedAttempts used;
@@ -73,7 +71,6 @@ final class Matcher {
 
   private final CheckedNumber openRecords = new CheckedNumber();
   private int openAttempts;
-  
 
   Matcher(Context context, Relay relay, Listener listener) {
     this.context = context;
@@ -84,7 +81,6 @@ final class Matcher {
     this.expiries = new RecordTimers(records, this::expiryOf);
     this.cutoffs = new RecordTimers(records, record -> cutoffOf(record, Kind.TRADE));
     this.transferCutoffs = new RecordTimers(records, record -> cutoffOf(record, Kind.TRANSFER));
-    
   }
 
   private long expiryOf(OpenRecord record) {
@@ -100,8 +96,6 @@ final class Matcher {
         ? record.cutoffMillis()
         : Timers.NEVER;
   }
-
-  
 
   @Nullable OpenRecord offer(HashLock hash) {
     OpenRecord record = records.receiver(hash);
@@ -154,7 +148,7 @@ final class Matcher {
 
   /** Keeps a lock that has no receiver until then. A hash must have no other. */
   void keepWaiting(OpenRecord lock, Stage stage, Tag tag, Proof proof, long refundMillis) {
-OpenRecord payment = records.kept(lock);
+    OpenRecord payment = records.kept(lock);
     payment.setAtVenue(AtVenue.WAITING);
     decisions.beginWait(payment, stage, tag, proof, refundMillis);
   }
@@ -177,7 +171,7 @@ OpenRecord payment = records.kept(lock);
   /** Refunds the locks that have waited their time. */
   void endWaits() {
     for (int slot; (slot = decisions.firstDue(context.nowMillis())) != Rows.NONE; ) {
-OpenRecord lock = records.at(slot);
+      OpenRecord lock = records.at(slot);
       var _ = stopWaiting(lock);
       down.refund(lock);
     }

@@ -60,7 +60,7 @@ final class RecordTimers {
   /** The first that is due. It stays the first until the caller ends or changes it. */
   @Nullable OpenRecord firstDue(long nowMillis) {
     lowerBounds();
-while (bounds.isDue(nowMillis)) {
+    while (bounds.isDue(nowMillis)) {
       int group = bounds.first();
       OpenRecord first = firstIn(group);
       long millis = first == null ? Timers.NEVER : dueMillis.applyAsLong(first);

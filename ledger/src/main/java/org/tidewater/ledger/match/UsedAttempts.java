@@ -1,7 +1,7 @@
 package org.tidewater.ledger.match;
 
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -24,7 +24,7 @@ import org.tidewater.protocol.wire.ByteReader;
  */
 final class UsedAttempts {
   private static final long SECOND_MILLIS = 1_000;
-private static final int RECENT = 4;
+  private static final int RECENT = 4;
 
   /** A row, and its place in an index that may have just doubled. */
   private static final int ATTEMPT_BYTES = 72;

@@ -1,24 +1,22 @@
 package org.tidewater.ledger.match;
 
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.protocol.value.Direction;
-import org.tidewater.ledger.table.Digests;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.HoldingLookahead;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.relay.OpenRecord;
 import org.tidewater.ledger.relay.Records;
 import org.tidewater.ledger.relay.Relay;
+import org.tidewater.ledger.table.Digests;
 import org.tidewater.ledger.table.Index;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageView;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
-import org.tidewater.protocol.value.Tree;
 
 /** Loads what some messages are about to need at a root. One search finds both sides of a lock. */
 public final class VenueLookahead {
-  
 
   private final Relay relay;
   private final Records records;
@@ -45,7 +43,11 @@ public final class VenueLookahead {
   private int found;
 
   VenueLookahead(
-      Relay relay, Matcher matcher, @Nullable Hashes wanted, HoldingLookahead holdings, int mostMessages) {
+      Relay relay,
+      Matcher matcher,
+      @Nullable Hashes wanted,
+      HoldingLookahead holdings,
+      int mostMessages) {
     this.relay = relay;
     this.records = relay.records();
     this.used = matcher.used();
@@ -104,7 +106,7 @@ public final class VenueLookahead {
     found = 0;
     find(outcomes, false);
     int receivers = found;
-    
+
     find(locks, false);
     if (decisions.waitingLocks() > 0) {
       find(offers, true);
@@ -116,7 +118,7 @@ public final class VenueLookahead {
       sum += wanted.touchRows(buyers) + loadDecisions(receivers);
     } else {
       noteHoldings(receivers);
-}
+    }
     offers.clear();
     locks.clear();
     outcomes.clear();
@@ -130,7 +132,9 @@ public final class VenueLookahead {
       sum += set == null ? 0 : set.touch(attempts[i]);
     }
     sum += records.rows().touchFree(offers.size());
-    return wanted == null ? sum : sum + wanted.touchKeys(buyers) + decisions.touchFree(locks.size());
+    return wanted == null
+        ? sum
+        : sum + wanted.touchKeys(buyers) + decisions.touchFree(locks.size());
   }
 
   private long touch(Digests keys) {
@@ -154,7 +158,10 @@ public final class VenueLookahead {
     for (int i = 0; i < receivers; i++) {
       // A guess may have found another hash's payer.
       int slot = OpenRecord.decisionSlot(rows, slots[i]);
-      sum += slot == Rows.NONE || OpenRecord.direction(rows, slots[i]) == Direction.OUT ? 0 : decisions.touch(slot);
+      sum +=
+          slot == Rows.NONE || OpenRecord.direction(rows, slots[i]) == Direction.OUT
+              ? 0
+              : decisions.touch(slot);
     }
     return sum;
   }

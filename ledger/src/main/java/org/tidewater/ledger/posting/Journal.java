@@ -1,6 +1,5 @@
 package org.tidewater.ledger.posting;
 
-import org.tidewater.ledger.tape.Behind;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -17,6 +16,7 @@ import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.RetentionClock;
 import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.tape.Behind;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
@@ -58,6 +58,7 @@ public final class Journal {
   private final Shelf shelf;
   private final Shipments shipments = new Shipments();
   private final LineWriter lines;
+
   /** Null if every posting is written at once. Call {@link #catchUp} before any other line. */
   private final @Nullable PostingQueue queue;
 
@@ -128,7 +129,7 @@ public final class Journal {
 
   public void record(Action action) {
     catchUp();
-lines.record(context.nowMillis(), action);
+    lines.record(context.nowMillis(), action);
     noteChange();
   }
 
@@ -148,10 +149,10 @@ lines.record(context.nowMillis(), action);
       lines.beginCheckpoint();
     } else if (hasShippedPages()) {
       forgetOld();
- }
- if (queue == null || queue.hasCaughtUp()) {
-tape.checkAll();
-}
+    }
+    if (queue == null || queue.hasCaughtUp()) {
+      tape.checkAll();
+    }
   }
 
   /** A store may delete old objects by the date, so even an idle ledger must forget their pages. */
@@ -178,7 +179,7 @@ tape.checkAll();
   }
 
   private void carrySome() {
-catchUp();
+    catchUp();
     for (long work = 0; work < CARRIED_PER_COMMAND; ) {
       Account account = book.accountAfter(lines.carried());
       if (account == null) {
@@ -231,7 +232,7 @@ catchUp();
 
   public Result note(Command.Shipped pages) {
     catchUp();
-shipments.add(pages, tape.extent());
+    shipments.add(pages, tape.extent());
     return Result.DONE;
   }
 
@@ -265,7 +266,7 @@ shipments.add(pages, tape.extent());
 
   /** All that is kept now, for any thread to read. */
   public Postings freeze() {
-catchUp();
+    catchUp();
     return new Postings(shipments.complete(tape.freeze(), shelf), List.copyOf(checkpoints));
   }
 

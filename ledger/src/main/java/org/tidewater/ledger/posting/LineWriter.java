@@ -1,6 +1,5 @@
 package org.tidewater.ledger.posting;
 
-import org.tidewater.ledger.book.Postable;
 import static org.tidewater.ledger.posting.LineFormat.SLOTS;
 
 import java.nio.charset.StandardCharsets;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
+import org.tidewater.ledger.book.Postable;
 import org.tidewater.ledger.book.Trails;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;

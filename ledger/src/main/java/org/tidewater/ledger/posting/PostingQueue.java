@@ -1,11 +1,11 @@
 package org.tidewater.ledger.posting;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.Postable;
@@ -16,9 +16,9 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
- * Has the postings to children's omnibuses written {@link Behind} a busy ledger, many at a
- * time. No decision reads a posting, so the ledger goes on. Until {@link #catchUp}, the writer and
- * the end of its tape belong to that work. See journal/threads-under-one-log.md.
+ * Has the postings to children's omnibuses written {@link Behind} a busy ledger, many at a time. No
+ * decision reads a posting, so the ledger goes on. Until {@link #catchUp}, the writer and the end
+ * of its tape belong to that work. See journal/threads-under-one-log.md.
  */
 final class PostingQueue {
   /** Stands in for an omnibus, so that the writer never touches the book. */
@@ -64,7 +64,9 @@ final class PostingQueue {
     }
   }
 
-  /** Waking another thread takes as long as writing hundreds, so this many times the fewest wait. */
+  /**
+   * Waking another thread takes as long as writing hundreds, so this many times the fewest wait.
+   */
   private static final int BATCHES = 32;
 
   /** Postings that wait are under no checksum. */
@@ -89,7 +91,7 @@ final class PostingQueue {
   private List<Posting> postings = new ArrayList<>();
 
   private int entries;
-private int offered;
+  private int offered;
   private boolean isBusy;
 
   PostingQueue(Behind behind, LineWriter lines, Tape tape) {
@@ -126,9 +128,9 @@ private int offered;
 
   void endEntry() {
     entries = postings.isEmpty() ? 0 : entries + 1;
-if (entries == MOST_ENTRIES || postings.size() >= BATCHES * behind.fewestPostings()) {
-entries = 0;
-List<Posting> all = postings;
+    if (entries == MOST_ENTRIES || postings.size() >= BATCHES * behind.fewestPostings()) {
+      entries = 0;
+      List<Posting> all = postings;
       postings = new ArrayList<>(all.size());
       behind.add(() -> write(all));
     }
@@ -145,13 +147,14 @@ List<Posting> all = postings;
       postings.clear();
       standIns.values().forEach(StandIn::end);
       standIns.clear();
-Arrays.fill(recent, null);
+      Arrays.fill(recent, null);
     }
   }
 
   private void write(List<Posting> all) {
     for (Posting one : all) {
-      lines.post(one.millis(), one.omnibus(), one.asset(), one.amount(), one.balance(), one.cause());
+      lines.post(
+          one.millis(), one.omnibus(), one.asset(), one.amount(), one.balance(), one.cause());
     }
     tape.checkAll();
   }

@@ -110,7 +110,9 @@ final class Ascent {
     OpenRecord record =
         !isAdmitted
             ? null
-            : isTakenAtOnce ? records.addLooseIfFirst(holder, lock) : records.addIfFirst(holder, lock);
+            : isTakenAtOnce
+                ? records.addLooseIfFirst(holder, lock)
+                : records.addIfFirst(holder, lock);
     if (record == null) {
       refuse(
           holder, records.namedBy(lock), new Message.Refunded(tree, lock.attempt(), Direction.OUT));

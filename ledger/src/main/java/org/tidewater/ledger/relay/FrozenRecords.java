@@ -1,8 +1,8 @@
 package org.tidewater.ledger.relay;
 
-import java.util.function.Consumer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,11 @@ public final class FrozenRecords {
     if (oldestFirst == null) {
       oldestFirst = rows.sortedBy(slot -> at(slot).serial());
     }
-    return Arrays.stream(oldestFirst).boxed().<OpenRecord>mapMulti(this::give).filter(wanted).toList();
+    return Arrays.stream(oldestFirst)
+        .boxed()
+        .<OpenRecord>mapMulti(this::give)
+        .filter(wanted)
+        .toList();
   }
 
   /** In an order that differs between replicas. */

@@ -1,7 +1,7 @@
 package org.tidewater.ledger.relay;
 
-import org.tidewater.ledger.context.Invariant;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.context.Invariant;
 import org.tidewater.ledger.seal.Seals;
 import org.tidewater.ledger.table.Row;
 import org.tidewater.ledger.table.RowLayout;
@@ -68,7 +68,7 @@ public final class OpenRecord extends Row {
   private static final Field DECLINED = LAYOUT.flag();
   private static final Field WITHDRAWING = LAYOUT.flag();
   private static final Field OWN = LAYOUT.flag();
-private static final Field PAYER_IS_OWN = LAYOUT.flag();
+  private static final Field PAYER_IS_OWN = LAYOUT.flag();
   private static final Field HOLDER = LAYOUT.bits(32);
   private static final Field INDEX_TAG = LAYOUT.bits(32);
   private static final Field ASSET = LAYOUT.word();
@@ -368,7 +368,7 @@ private static final Field PAYER_IS_OWN = LAYOUT.flag();
   }
 
   @SuppressWarnings("EnumOrdinal")
- public static Direction direction(Rows<Void> rows, int slot) {
+  public static Direction direction(Rows<Void> rows, int slot) {
     return rows.peek(slot, STATE) == State.OUTGOING.ordinal() ? Direction.OUT : Direction.IN;
   }
 

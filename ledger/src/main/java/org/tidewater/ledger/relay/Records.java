@@ -7,7 +7,6 @@ import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.context.Invariant;
 import org.tidewater.ledger.table.CheckedNumber;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Index;
@@ -44,8 +43,8 @@ public final class Records {
   private long lastSerial;
   private final CheckedNumber expects = new CheckedNumber();
   private final CheckedNumber locks = new CheckedNumber();
-private final CheckedNumber matches = new CheckedNumber();
-private int ownExpects;
+  private final CheckedNumber matches = new CheckedNumber();
+  private int ownExpects;
   private int withParent;
 
   Records(Salt salt, Gate gate, Children children) {
@@ -63,7 +62,9 @@ private int ownExpects;
     return findRow(hash, RECEIVER, digestOf(hash));
   }
 
-  /** At a root, the lock under this new record's hash that is {@link OpenRecord.AtVenue#WAITING}. */
+  /**
+   * At a root, the lock under this new record's hash that is {@link OpenRecord.AtVenue#WAITING}.
+   */
   public @Nullable OpenRecord waitingBeside(OpenRecord other) {
     HashLock hash = other.hash();
     long digest = other.isPayment() ? other.digest() : ofPayers(other.digest());
@@ -141,7 +142,7 @@ private int ownExpects;
   }
 
   private @Nullable OpenRecord findRow(HashLock hash, long qualifier, long digest) {
- for (int place = index.first(digest); place != Index.END; place = index.next(digest, place)) {
+    for (int place = index.first(digest); place != Index.END; place = index.next(digest, place)) {
       OpenRecord record = at(index.slot(place));
       if (record.hasHash(hash) && qualifierOf(record) == qualifier) {
         return record;
@@ -290,10 +291,10 @@ private int ownExpects;
     withParent += above * (moreExpects + moreLocks);
     if (moreExpects != 0) {
       expects.add(moreExpects);
-}
-if (moreLocks != 0) {
-locks.add(moreLocks);
-}
+    }
+    if (moreLocks != 0) {
+      locks.add(moreLocks);
+    }
     if (record.isOwn()) {
       ownExpects += above * moreExpects;
     } else {
@@ -389,7 +390,7 @@ locks.add(moreLocks);
   }
 
   /** Before the venue, while every record has a row. */
-void restoreMarks(ByteReader in) {
+  void restoreMarks(ByteReader in) {
     for (int slot : rows.sortedBy(each -> at(each).serial())) {
       at(slot).setVia(Via.read(in));
       at(slot).setSeal(Seal.read(in));

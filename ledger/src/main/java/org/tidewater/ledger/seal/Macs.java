@@ -1,6 +1,5 @@
 package org.tidewater.ledger.seal;
 
-import java.util.Arrays;
 import java.util.OptionalInt;
 import javax.crypto.Cipher;
 import org.tidewater.protocol.value.Direction;
@@ -30,9 +29,18 @@ public final class Macs {
   public void set(int place, Seals.Subject subject) {
     HashLock hash = subject.hash();
     first.set(place, hash.word0(), hash.word1());
-    second.set(place, hash.word2(), hash.word3() << Integer.SIZE | Integer.toUnsignedLong(subject.child()));
-    third.set(place, subject.position(), subject.cutoffMillis() << 1 | (subject.kind() == Kind.TRADE ? 1 : 0));
-    last.set(place, subject.asset().packed(), subject.direction() == Direction.OUT ? -subject.units() : subject.units());
+    second.set(
+        place,
+        hash.word2(),
+        hash.word3() << Integer.SIZE | Integer.toUnsignedLong(subject.child()));
+    third.set(
+        place,
+        subject.position(),
+        subject.cutoffMillis() << 1 | (subject.kind() == Kind.TRADE ? 1 : 0));
+    last.set(
+        place,
+        subject.asset().packed(),
+        subject.direction() == Direction.OUT ? -subject.units() : subject.units());
   }
 
   /** Of the first so many. Each MAC is a chain, so every chain takes a step in each call. */

@@ -192,7 +192,10 @@ public final class Rows<A> {
     int start = startOf(slot);
     // The shorter this is, the more rows are on their way at once.
     if (width <= 2 * WORDS_A_LINE) {
-      return page[start] + page[start + width / 2] + page[start + width - 1] + used[2 * (slot >>> PAGE_BITS)];
+      return page[start]
+          + page[start + width / 2]
+          + page[start + width - 1]
+          + used[2 * (slot >>> PAGE_BITS)];
     }
     long sum = page[start + width - 1];
     for (int word = 0; word < width; word += WORDS_A_LINE) {

@@ -1,8 +1,8 @@
 package org.tidewater.ledger.tape;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a ledger's sealed pages are. What a page holds depends only on the log, so reading one is

@@ -25,8 +25,8 @@ import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
- * A {@link Message.Up} or a {@link Message.Down}, with its fields as plain numbers. Nearly all that a hub
- * hears is one of these, and it passes most on with a few bytes changed. Every field has been
+ * A {@link Message.Up} or a {@link Message.Down}, with its fields as plain numbers. Nearly all that
+ * a hub hears is one of these, and it passes most on with a few bytes changed. Every field has been
  * checked, and one that the type lacks reads as none.
  */
 public final class MessageView {
@@ -154,8 +154,7 @@ public final class MessageView {
     if (layout.terms != Layout.ABSENT) {
       checkTerms();
     }
-    if ((layout.tag != Layout.ABSENT && !tag().isPresent())
-        || (layout.isMarked && mark == 0)) {
+    if ((layout.tag != Layout.ABSENT && !tag().isPresent()) || (layout.isMarked && mark == 0)) {
       throw new IllegalArgumentException("a tag or a mark is never zero");
     }
   }
@@ -175,7 +174,7 @@ public final class MessageView {
 
   public Type type() {
     return type;
-}
+  }
 
   public Tree tree() {
     return tree;
@@ -246,8 +245,8 @@ public final class MessageView {
   }
 
   /** Of a SETTLED. */
-public long balance() {
- return amount;
+  public long balance() {
+    return amount;
   }
 
   /** Of one that goes up. */

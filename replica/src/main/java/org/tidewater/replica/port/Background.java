@@ -2,6 +2,7 @@ package org.tidewater.replica.port;
 
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.tape.Behind;
+
 /** Runs slow work away from the loop. */
 public interface Background {
   /**

@@ -1,6 +1,5 @@
 package org.tidewater.replica.store;
 
-import org.tidewater.ledger.tape.Behind;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
@@ -11,20 +10,19 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.tape.Behind;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Page;
 import org.tidewater.ledger.tape.PageLostException;
@@ -46,12 +44,9 @@ public final class DiskShelf implements Shelf {
   private static final int FIRST_LARGE_LEVEL = 4;
 
   private static final int FILES_IN_A_LARGE_ONE = 8;
-  
 
   /** Of each series, at a start. */
   private static final int CHECKED_PAGES = 1_024;
-
-  
 
   /** Less than any disk writes at once. */
   private static final byte[] BLANK = new byte[64];
@@ -78,8 +73,6 @@ public final class DiskShelf implements Shelf {
 
   /** For each tape, the file before which all have been deleted. Of the thread that discards. */
   private final Map<Series, Long> firstFiles = new EnumMap<>(Series.class);
-
-  
 
   private final Queue<List<Extent>> holds = new ConcurrentLinkedQueue<>();
   private final AtomicReference<@Nullable Extent> lost = new AtomicReference<>();
@@ -143,7 +136,7 @@ public final class DiskShelf implements Shelf {
       var _ = brand(series, bytes);
     }
     writerOf(series).noteUnsynced(series, page);
-long blanks = series == Series.POSTINGS ? blanksIn(bytes) : 0;
+    long blanks = series == Series.POSTINGS ? blanksIn(bytes) : 0;
     if (blanks > 0) {
       unsyncedBlanks.put(page, blanks);
     }
@@ -186,13 +179,14 @@ long blanks = series == Series.POSTINGS ? blanksIn(bytes) : 0;
   }
 
   private Disk.File keptOpen(Series series, long page) throws IOException {
-    return writerOf(series).keptOpen(series, page / pagesPerFile(series), () -> fileName(series, page));
+    return writerOf(series)
+        .keptOpen(series, page / pagesPerFile(series), () -> fileName(series, page));
   }
 
   /** Any that has been deleted keeps its room on the disk until then. */
   public void closeFiles() {
     writerOf(Series.POSTINGS).closeFiles();
-writer.closeFiles();
+    writer.closeFiles();
   }
 
   /**
@@ -389,7 +383,8 @@ writer.closeFiles();
   }
 
   public long unsyncedBytes() {
-    return pageBytes * (writer.unsyncedPages() + (behind == null ? 0 : postingsWriter.unsyncedPages()));
+    return pageBytes
+        * (writer.unsyncedPages() + (behind == null ? 0 : postingsWriter.unsyncedPages()));
   }
 
   /** What has been written since the last call, to be made durable on any thread. */

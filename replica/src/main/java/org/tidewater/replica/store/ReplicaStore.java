@@ -1,6 +1,5 @@
 package org.tidewater.replica.store;
 
-import org.tidewater.ledger.tape.Behind;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -12,6 +11,7 @@ import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.StateMachine;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.table.Salt;
+import org.tidewater.ledger.tape.Behind;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.replica.log.EntryBody;
@@ -60,7 +60,9 @@ public final class ReplicaStore {
       WriteAheadLog wal,
       Snapshots snapshots,
       BackgroundDiskWork diskWork,
-      Disk disk, @Nullable Behind behind, Salt salt) {
+      Disk disk,
+      @Nullable Behind behind,
+      Salt salt) {
     this.salt = salt;
     this.config = config;
     this.wal = wal;

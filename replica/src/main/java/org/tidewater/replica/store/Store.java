@@ -101,8 +101,8 @@ public final class Store implements Closeable {
                 snapshots,
                 diskWork,
                 ports.disk(),
-ports.background().newBehind(),
-new Salt(ports.randomness().stream("salt/" + replica.name()).nextLong()));
+                ports.background().newBehind(),
+                new Salt(ports.randomness().stream("salt/" + replica.name()).nextLong()));
         replicas.put(replica.name(), store);
       }
       recover(ports.observer());

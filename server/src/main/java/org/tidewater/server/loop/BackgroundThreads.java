@@ -1,13 +1,13 @@
 package org.tidewater.server.loop;
 
-import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.tape.Behind;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.tape.Behind;
 import org.tidewater.replica.port.Background;
 
 /** Runs one loop's slow work, such as writing snapshots. */
@@ -20,12 +20,17 @@ public final class BackgroundThreads implements Background, AutoCloseable {
   private final ExecutorService urgent;
   private final ExecutorService apart;
   private final @Nullable ExecutorService postings;
-private final Consumer<Throwable> onFailure;
+  private final Consumer<Throwable> onFailure;
 
   /** With a core to spare, it also writes postings behind the loop. */
-public BackgroundThreads(String name, Executor loop, boolean hasCoreToSpare, Consumer<Throwable> onFailure) {
+  public BackgroundThreads(
+      String name, Executor loop, boolean hasCoreToSpare, Consumer<Throwable> onFailure) {
     this.loop = loop;
-    postings = hasCoreToSpare ? Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name(name + "-postings").factory()) : null;
+    postings =
+        hasCoreToSpare
+            ? Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().daemon().name(name + "-postings").factory())
+            : null;
     this.onFailure = onFailure;
     threads =
         Executors.newFixedThreadPool(THREADS, Thread.ofPlatform().daemon().name(name).factory());
@@ -95,9 +100,9 @@ public BackgroundThreads(String name, Executor loop, boolean hasCoreToSpare, Con
   public void close() {
     apart.shutdown(); // A store that is out must not hold up a stop or a switch.
     urgent.close();
-if (postings != null) {
-postings.close();
-}
+    if (postings != null) {
+      postings.close();
+    }
     threads.close();
   }
 

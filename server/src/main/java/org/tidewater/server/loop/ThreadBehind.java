@@ -23,7 +23,7 @@ final class ThreadBehind implements Behind {
   private volatile @Nullable Thread worker;
 
   /** {@code thread} runs one task at a time, in order. */
-ThreadBehind(Executor thread, Consumer<Throwable> onFailure) {
+  ThreadBehind(Executor thread, Consumer<Throwable> onFailure) {
     this.thread = thread;
     this.onFailure = onFailure;
   }
@@ -34,13 +34,13 @@ ThreadBehind(Executor thread, Consumer<Throwable> onFailure) {
       recent.remove().join();
     }
     CompletableFuture<Void> before = last;
-last = CompletableFuture.runAsync(() -> run(work, before), thread);
+    last = CompletableFuture.runAsync(() -> run(work, before), thread);
     recent.add(last);
   }
 
   private void run(Runnable work, CompletableFuture<Void> before) {
- worker = Thread.currentThread();
-before.join(); // It has ended, and throws if it failed.
+    worker = Thread.currentThread();
+    before.join(); // It has ended, and throws if it failed.
     try {
       work.run();
     } catch (RuntimeException | Error e) {

@@ -109,7 +109,8 @@ final class RunningHost implements AutoCloseable {
       loop.close();
       throw e;
     }
-    background = new BackgroundThreads(id + "-background", loop.executor(), isAlone(files.config()), onHalt);
+    background =
+        new BackgroundThreads(id + "-background", loop.executor(), isAlone(files.config()), onHalt);
     Ports ports =
         new Ports(
             clock,
