@@ -11,6 +11,7 @@ import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.Cover;
 import org.tidewater.api.json.Done;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.json.PartialSettings;
 import org.tidewater.api.json.PauseSettings;
 import org.tidewater.api.json.Procedure;
 import org.tidewater.api.json.Suspense;
@@ -28,6 +29,8 @@ public final class OperatorClient {
   private static final ObjectReader CONDITION = Json.MAPPER.readerFor(Condition.class);
   private static final ObjectReader UPGRADE = Json.MAPPER.readerFor(UpgradeState.class);
   private static final ObjectReader PAUSE = Json.MAPPER.readerFor(PauseSettings.class);
+
+  private static final ObjectReader PARTIALS = Json.MAPPER.readerFor(PartialSettings.class);
 
   private static final ObjectReader SUSPENSE = Json.MAPPER.readerFor(Suspense.class);
 
@@ -206,6 +209,27 @@ public final class OperatorClient {
             ledger.post(
                 new Query("pause").with("pause_revision", found.pauseRevision()).toString(),
                 new PauseSettings.Setting(account, policy),
+                DONE));
+  }
+
+  /** Whether the trades of an account or a group may settle in parts. Null is the whole ledger. */
+  public CompletableFuture<PartialSettings> partials(@Nullable String account) {
+    return ledger.get(
+        Session.Lane.LOOKUPS, new Query("partials").with("account", account).toString(), PARTIALS);
+  }
+
+  /**
+   * Applies to open trades too, but one that has offered parts goes on in them. A null has the
+   * sub-tree follow the one above it again. A part shows outsiders that an account was short.
+   */
+  public CompletableFuture<Done> setPartials(@Nullable String account, @Nullable Boolean on) {
+    return partials(null)
+        .thenCompose(found ->
+            ledger.post(
+                new Query("partials")
+                    .with("partials_revision", found.partialsRevision())
+                    .toString(),
+                new PartialSettings.Setting(account, on),
                 DONE));
   }
 

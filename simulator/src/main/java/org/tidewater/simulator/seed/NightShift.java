@@ -61,6 +61,7 @@ final class NightShift {
   private final boolean handsLegsDown;
 
   private final Map<LedgerName, Integer> waitedMillis = new HashMap<>();
+  private Runnable chore = () -> {};
 
   NightShift(Simulation simulation, PaperTrail clients, boolean handsLegsDown) {
     this.handsLegsDown = handsLegsDown;
@@ -69,8 +70,15 @@ final class NightShift {
     this.clients = clients;
   }
 
+  /** Something more to do on every round. */
+  void alsoDoes(Runnable work) {
+    chore = work;
+  }
+
   void workFor(long millis) {
     for (long left = millis; left > 0; left -= POLL_MILLIS) {
+      chore.run();
+
       cluster
           .topology()
           .names()
@@ -159,7 +167,7 @@ final class NightShift {
   void attendTo(BooleanSupplier isDone) {
     for (int waited = 0; !isDone.getAsBoolean(); waited += POLL_MILLIS) {
       if (waited > LIMIT_MILLIS) {
-        throw Promise.PROGRESS.broken("some claims never get a final answer");
+        throw Promise.PROGRESS.broken("some claims never get a final answer: " + troubles());
       }
       workFor(POLL_MILLIS);
     }
