@@ -32,7 +32,6 @@ import org.tidewater.protocol.value.Memo;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
-import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 
 /** C. It opens each attempt, and its log decides, once, whether that attempt settles. */
@@ -113,7 +112,7 @@ public final class CashVenue implements Venue {
 
   private void expect(HashLock hash, OpenRecord offer) {
     matcher.add(offer);
-    OpenRecord bid = matcher.waiting(hash);
+    OpenRecord bid = matcher.waitingBeside(offer);
     if (bid != null && decisions.at(bid).stage() == Stage.WAITING && takesBid(offer, bid)) {
       Decision marks = matcher.stopWaiting(bid);
       offerBid(offer, bid, marks.tag(), marks.proof(), marks.refundMillis());
@@ -124,7 +123,7 @@ public final class CashVenue implements Venue {
   }
 
   private void lock(MessageView lock, OpenRecord payment) {
-    OpenRecord seller = relay.records().receiver(lock.hash());
+    OpenRecord seller = relay.records().receiverOf(payment);
     if (lock.tag().isPresent()) {
       bid(lock, payment, seller);
     } else if (seller != null && accepts(seller, payment)) {
@@ -143,7 +142,7 @@ public final class CashVenue implements Venue {
     long nowMillis = context.nowMillis();
     long cutoffMillis = bid.cutoffMillis();
     if (cutoffMillis > context.ladder().cutoff(nowMillis, bid.deadline()).epochMillis()
-        || matcher.waiting(bid.hash()) != null
+        || matcher.waitingBeside(payment) != null
         || (seller != null && bidTakenBy(seller) != null)
         || !matcher.use(bid.hash(), cutoffMillis)) {
       down.refund(payment);
@@ -256,8 +255,8 @@ public final class CashVenue implements Venue {
   private void decline(OpenRecord match) {
     Decision bid = bidTakenBy(match);
     if (bid != null) {
-      OpenRecord payment = relay.records().paymentOf(match);
-      matcher.keepWaiting(payment, Stage.DECLINED, bid.tag(), Proof.NONE, bid.refundMillis());
+      matcher.keepWaiting(
+          match.payment(), Stage.DECLINED, bid.tag(), Proof.NONE, bid.refundMillis());
       matcher.refundReceiver(match);
       matcher.endWaits();
     } else {
@@ -302,7 +301,7 @@ public final class CashVenue implements Venue {
 
   /** Timers run before each command, so a match that is still here is before its T. */
   private void decide(OpenRecord match, Secret secret, Memo shares) {
-    OpenRecord payment = relay.records().paymentOf(match);
+    OpenRecord payment = match.payment();
     toSecurities.sendDecided(match, secret, down.memoOf(payment, match));
     matcher.settle(
         match,
@@ -315,7 +314,7 @@ public final class CashVenue implements Venue {
 
   @Override
   public VenueLookahead lookahead(HoldingLookahead holdings, int mostMessages) {
-    return new VenueLookahead(Tree.CASH, relay, matcher, holdings, mostMessages);
+    return new VenueLookahead(relay, matcher, wanted, holdings, mostMessages);
   }
 
   @Override

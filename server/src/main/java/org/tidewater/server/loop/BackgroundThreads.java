@@ -10,6 +10,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.tape.Behind;
 import org.tidewater.replica.port.Background;
 
 /** Runs one loop's slow work, such as writing snapshots. */
@@ -25,9 +27,11 @@ public final class BackgroundThreads implements Background, AutoCloseable {
   private final ExecutorService urgent;
   private final ExecutorService apart;
   private final ExecutorService ahead;
+  private final @Nullable ExecutorService postings;
   private final boolean hasSpareCore;
   private final Consumer<Throwable> onFailure;
 
+  /** With a core to spare, it also prepares entries ahead of the loop, and writes postings behind. */
   public BackgroundThreads(
       String name, Executor loop, boolean hasSpareCore, Consumer<Throwable> onFailure) {
     this.hasSpareCore = hasSpareCore;
@@ -35,6 +39,11 @@ public final class BackgroundThreads implements Background, AutoCloseable {
         Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name("ahead-" + name).factory());
     this.loop = loop;
+    postings =
+        hasSpareCore
+            ? Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().daemon().name(name + "-postings").factory())
+            : null;
     this.onFailure = onFailure;
     threads =
         Executors.newFixedThreadPool(THREADS, Thread.ofPlatform().daemon().name(name).factory());
@@ -117,6 +126,11 @@ public final class BackgroundThreads implements Background, AutoCloseable {
     };
   }
 
+  @Override
+  public @Nullable Behind newBehind() {
+    return postings == null ? null : new ThreadBehind(postings, onFailure);
+  }
+
   private void onLoop(Runnable task) {
     try {
       loop.execute(task);
@@ -131,6 +145,9 @@ public final class BackgroundThreads implements Background, AutoCloseable {
     apart.shutdown(); // A store that is out must not hold up a stop or a switch.
     ahead.shutdown();
     urgent.close();
+    if (postings != null) {
+      postings.close();
+    }
     threads.close();
   }
 
