@@ -31,7 +31,9 @@ public final class BackgroundThreads implements Background, AutoCloseable {
   private final boolean hasSpareCore;
   private final Consumer<Throwable> onFailure;
 
-  /** With a core to spare, it also prepares entries ahead of the loop, and writes postings behind. */
+  /**
+   * With a core to spare, it also prepares entries ahead of the loop, and writes postings behind.
+   */
   public BackgroundThreads(
       String name, Executor loop, boolean hasSpareCore, Consumer<Throwable> onFailure) {
     this.hasSpareCore = hasSpareCore;
