@@ -73,6 +73,12 @@ public final class Account implements Postable {
     accounts.holdings.setSince(id, asset, linkPosition);
   }
 
+  public DetachedAccount detached(LaterTrails later) {
+    long name = accounts.rows.get(id, AccountRows.NAME);
+    return new DetachedAccount(
+        id(), accounts.names.pageOf(name), name, trailEnd(Trails.Kind.POSTINGS), later);
+  }
+
   /** Where it last appears on a tape. See {@link Trails}. */
   public int trailEnd(Trails.Kind kind) {
     return accounts.trails.last(id, kind);

@@ -122,18 +122,35 @@ final class AccountNames {
   }
 
   void write(int account, ByteWriter out) {
-    int address = addressOf(account);
-    Compact.writeNumber(length(address), out);
-    out.writeRaw(page(address), start(address) + NAME_AT, length(address));
+    long word = rows.get(account, AccountRows.NAME);
+    write(pageOf(word), word, out);
   }
 
-  /** The hash code serves as the record's checksum. */
+  /** {@code word} is an account's {@link AccountRows#NAME}, as in the next three. */
+  static void write(byte[] page, long word, ByteWriter out) {
+    int address = verified(page, word);
+    Compact.writeNumber(length(page, address), out);
+    out.writeRaw(page, start(address) + NAME_AT, length(page, address));
+  }
+
+  byte[] pageOf(long word) {
+    return page((int) word);
+  }
+
+  static int hashIn(long word) {
+    return (int) (word >> Integer.SIZE);
+  }
+
   private int addressOf(int account) {
     long word = rows.get(account, AccountRows.NAME);
+    return verified(pageOf(word), word);
+  }
+
+  /** The record's address. The hash code serves as its checksum. */
+  private static int verified(byte[] page, long word) {
     int address = (int) word;
-    byte[] page = page(address);
     int at = start(address) + NAME_AT;
-    int end = at + length(address);
+    int end = at + length(page, address);
     int hash = 0;
     // Four at a time, so that each waits for a quarter of a multiplication.
     for (; at + 3 < end; at += 4) {
@@ -144,12 +161,12 @@ final class AccountNames {
     for (; at < end; at++) {
       hash = 31 * hash + page[at];
     }
-    Damage.check(hash == (int) (word >> Integer.SIZE), NAME);
+    Damage.check(hash == hashIn(word), NAME);
     return address;
   }
 
   int hash(int account) {
-    return (int) (rows.get(account, AccountRows.NAME) >> Integer.SIZE);
+    return hashIn(rows.get(account, AccountRows.NAME));
   }
 
   /** A record that spells the very name needs no check for damage. */
@@ -207,7 +224,11 @@ final class AccountNames {
   }
 
   private int length(int address) {
-    return (char) LENGTH.get(page(address), start(address));
+    return length(page(address), address);
+  }
+
+  private static int length(byte[] page, int address) {
+    return (char) LENGTH.get(page, start(address));
   }
 
   /** The names as they are now, for any thread. It has no index, so it cannot {@link #find}. */

@@ -323,6 +323,10 @@ public final class Book {
     };
   }
 
+  public LaterTrails laterTrails(Salt salt) {
+    return new LaterTrails(accounts, salt);
+  }
+
   /** As they are now, for any thread to read. */
   public Trails frozenTrails() {
     return accounts.freezeTrails();

@@ -88,9 +88,11 @@ public final class Journal {
     Role role = context.config().role();
     boolean booksBothLegs = role.isIn(Tree.SECURITIES) && role.isIn(Tree.CASH);
     this.lines = new LineWriter(book, tape, booksBothLegs);
-    // An institution posts to its own accounts, and looks ahead into the writer.
-    Behind behind = booksBothLegs ? null : shelf.behind();
-    this.queue = behind == null ? null : new PostingQueue(behind, lines, tape);
+    Behind behind = shelf.behind();
+    this.queue =
+        behind == null
+            ? null
+            : new PostingQueue(behind, lines, tape, book.laterTrails(context.salt()));
     this.worthwhileAt = spacing(0);
   }
 
@@ -119,17 +121,24 @@ public final class Journal {
 
   /** Only starts the loads of where so many more lines will go. */
   public long touchLines(int count) {
-    return tape.touch(USUAL_LINE_BYTES * count);
+    return isWrittenBehind() ? 0 : tape.touch(USUAL_LINE_BYTES * count);
   }
 
   /** The same for what a posting under this hash will read. */
   public long touch(HashLock hash) {
-    return lines.touch(hash);
+    return isWrittenBehind() ? 0 : lines.touch(hash);
+  }
+
+  /** The writer and the end of the tape are then another thread's. */
+  private boolean isWrittenBehind() {
+    return queue != null && !queue.hasCaughtUp();
   }
 
   public void record(Action action) {
-    catchUp();
-    lines.record(context.nowMillis(), action);
+    if (queue == null || !queue.offer(context.nowMillis(), action)) {
+      catchUp();
+      lines.record(context.nowMillis(), action);
+    }
     noteChange();
   }
 
@@ -150,7 +159,7 @@ public final class Journal {
     } else if (hasShippedPages()) {
       forgetOld();
     }
-    if (queue == null || queue.hasCaughtUp()) {
+    if (!isWrittenBehind()) {
       tape.checkAll();
     }
   }

@@ -1,69 +1,24 @@
 package org.tidewater.ledger.posting;
 
+import org.tidewater.ledger.book.DetachedAccount;
+import org.tidewater.ledger.book.LaterTrails;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.Postable;
-import org.tidewater.ledger.book.Trails;
 import org.tidewater.ledger.tape.Behind;
 import org.tidewater.ledger.tape.Tape;
 import org.tidewater.protocol.value.Asset;
-import org.tidewater.protocol.wire.ByteWriter;
 
 /**
- * Has the postings to children's omnibuses written {@link Behind} a busy ledger, many at a time. No
+ * Has postings and actions written {@link Behind} a busy ledger, many at a time. No
  * decision reads a posting, so the ledger goes on. Until {@link #catchUp}, the writer and the end
  * of its tape belong to that work. See journal/threads-under-one-log.md.
  */
 final class PostingQueue {
-  /** Stands in for an omnibus, so that the writer never touches the book. */
-  private static final class StandIn implements Postable {
-    private final Account account;
-    private final int id;
-    private final int pathHash;
-    private final ByteWriter path = new ByteWriter(32);
-    private int trailEnd;
-
-    StandIn(Account account) {
-      this.account = account;
-      this.id = account.id();
-      this.pathHash = account.pathHash();
-      this.trailEnd = account.trailEnd(Trails.Kind.POSTINGS);
-      account.writePath(path);
-    }
-
-    @Override
-    public int id() {
-      return id;
-    }
-
-    @Override
-    public int pathHash() {
-      return pathHash;
-    }
-
-    @Override
-    public void writePath(ByteWriter out) {
-      out.writeRaw(path.array(), 0, path.size());
-    }
-
-    @Override
-    public int extendPostings(int stretch) {
-      int before = trailEnd;
-      trailEnd = stretch;
-      return before;
-    }
-
-    void end() {
-      var _ = account.extendPostings(trailEnd);
-    }
-  }
-
   /**
    * Waking another thread takes as long as writing hundreds, so this many times the fewest wait.
    */
@@ -72,29 +27,38 @@ final class PostingQueue {
   /** Postings that wait are under no checksum. */
   private static final int MOST_ENTRIES = 32;
 
-  private static final int RECENT = 64;
+  private static final int RECENT = 256;
+
+  /** After so many it catches up, so that telling the book of their trails takes about 2 ms. */
+  private static final int MOST_DETACHED = 1 << 16;
+
+  private sealed interface Line {}
 
   private record Posting(
-      long millis, StandIn omnibus, Asset asset, long amount, long balance, Cause cause) {}
+      long millis, Postable account, Asset asset, long amount, long balance, Cause cause)
+      implements Line {}
+
+  private record Act(long millis, Action action) implements Line {}
 
   private final Behind behind;
   private final LineWriter lines;
   private final Tape tape;
+  private final LaterTrails trails;
 
-  /** By their accounts' ids. There are none while it has caught up. */
-  private final Map<Integer, StandIn> standIns = new LinkedHashMap<>();
-
-  /** Some of the same, by their ids' lowest bits. */
-  private final @Nullable StandIn[] recent = new StandIn[RECENT];
+  /** Omnibuses come again and again. By their ids' lowest bits; none while it has caught up. */
+  private final @Nullable DetachedAccount[] recent = new DetachedAccount[RECENT];
 
   /** Not yet handed over. */
-  private List<Posting> postings = new ArrayList<>();
+  private List<Line> postings = new ArrayList<>();
 
   private int entries;
   private int offered;
+  private int detached;
   private boolean isBusy;
+  private boolean hasCaughtUp = true;
 
-  PostingQueue(Behind behind, LineWriter lines, Tape tape) {
+  PostingQueue(Behind behind, LineWriter lines, Tape tape, LaterTrails trails) {
+    this.trails = trails;
     this.behind = behind;
     this.lines = lines;
     this.tape = tape;
@@ -102,35 +66,53 @@ final class PostingQueue {
 
   /** False if the caller is to write it. */
   boolean offer(long millis, Account account, Asset asset, long amount, long balance, Cause cause) {
-    if (cause.childPosition() == 0) {
-      return false;
-    }
     offered++;
     if (isBusy) {
-      postings.add(new Posting(millis, standInFor(account), asset, amount, balance, cause));
+      Postable postable = cause.childPosition() != 0 ? detachOnce(account) : detach(account);
+      add(new Posting(millis, postable, asset, amount, balance, cause));
     }
     return isBusy;
   }
 
-  private StandIn standInFor(Account omnibus) {
-    int id = omnibus.id();
-    StandIn standIn = recent[id & (RECENT - 1)];
-    if (standIn == null || standIn.id != id) {
-      standIn = standIns.computeIfAbsent(id, _ -> new StandIn(omnibus));
-      recent[id & (RECENT - 1)] = standIn;
+  /** The same. */
+  boolean offer(long millis, Action action) {
+    if (isBusy) {
+      add(new Act(millis, action));
     }
-    return standIn;
+    return isBusy;
+  }
+
+  private void add(Line line) {
+    postings.add(line);
+    hasCaughtUp = false;
+  }
+
+  private DetachedAccount detach(Account account) {
+    detached++;
+    return account.detached(trails);
+  }
+
+  private DetachedAccount detachOnce(Account omnibus) {
+    int id = omnibus.id();
+    DetachedAccount known = recent[id & (RECENT - 1)];
+    if (known == null || known.id() != id) {
+      known = detach(omnibus);
+      recent[id & (RECENT - 1)] = known;
+    }
+    return known;
   }
 
   boolean hasCaughtUp() {
-    return standIns.isEmpty();
+    return hasCaughtUp;
   }
 
   void endEntry() {
     entries = postings.isEmpty() ? 0 : entries + 1;
-    if (entries == MOST_ENTRIES || postings.size() >= BATCHES * behind.fewestPostings()) {
+    if (detached >= MOST_DETACHED) {
+      catchUp();
+    } else if (entries == MOST_ENTRIES || postings.size() >= BATCHES * behind.fewestPostings()) {
       entries = 0;
-      List<Posting> all = postings;
+      List<Line> all = postings;
       postings = new ArrayList<>(all.size());
       behind.add(() -> write(all));
     }
@@ -145,16 +127,21 @@ final class PostingQueue {
       behind.await();
       write(postings);
       postings.clear();
-      standIns.values().forEach(StandIn::end);
-      standIns.clear();
       Arrays.fill(recent, null);
+      trails.tellTheBook();
+      detached = 0;
+      hasCaughtUp = true;
     }
   }
 
-  private void write(List<Posting> all) {
-    for (Posting one : all) {
-      lines.post(
-          one.millis(), one.omnibus(), one.asset(), one.amount(), one.balance(), one.cause());
+  private void write(List<Line> all) {
+    for (Line line : all) {
+      if (line instanceof Posting one) {
+        lines.post(
+            one.millis(), one.account(), one.asset(), one.amount(), one.balance(), one.cause());
+      } else if (line instanceof Act one) {
+        lines.record(one.millis(), one.action());
+      }
     }
     tape.checkAll();
   }
