@@ -1,5 +1,6 @@
 package org.tidewater.replica.log;
 
+import java.util.BitSet;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,9 +20,17 @@ public final class Requests {
   private final List<Control> controls = new ArrayList<>();
   private int blockWeight;
 
-  private Requests(int count, byte[] encoded) {
-    this.count = count;
+  /** Where each ends among those bytes. */
+  private final int[] ends;
+
+  private Requests(byte[] encoded, int[] ends) {
+    this.count = ends.length;
     this.encoded = encoded;
+    this.ends = ends;
+  }
+
+  private Requests(int count, byte[] encoded) {
+    this(encoded, new int[count]);
     // A logged request that did not decode would halt every replica, at every restart.
     ByteReader in = new ByteReader(encoded);
     for (int i = 0; i < count; i++) {
@@ -29,6 +38,7 @@ public final class Requests {
         throw new MalformedException("not a client's request");
       }
       note(Access.unsigned(request));
+      ends[i] = encoded.length - in.remaining();
     }
     in.expectEnd();
   }
@@ -54,7 +64,32 @@ public final class Requests {
 
   /** The same requests, encoded now and on any thread, so that {@link #of} has nothing to do. */
   public static List<Command.Request> encodeAhead(List<? extends Command.Request> requests) {
-    return new Encoded(List.copyOf(requests));
+    return new Encoded(List.copyOf(requests), of(requests));
+  }
+
+  /** All but those at these places. What was encoded ahead is not encoded again. */
+  public static List<Command.Request> without(
+      List<? extends Command.Request> requests, BitSet places) {
+    List<Command.Request> rest = new ArrayList<>();
+    for (int i = places.nextClearBit(0); i < requests.size(); i = places.nextClearBit(i + 1)) {
+      rest.add(requests.get(i));
+    }
+    if (!(requests instanceof Encoded ahead)) {
+      return rest;
+    }
+    Requests some = ahead.encoded.without(places, rest.size());
+    rest.forEach(request -> some.note(Access.unsigned(request)));
+    return new Encoded(rest, some);
+  }
+
+  private Requests without(BitSet places, int left) {
+    ByteWriter out = new ByteWriter(encoded.length);
+    int[] restEnds = new int[left];
+    for (int i = places.nextClearBit(0), kept = 0; i < count; i = places.nextClearBit(i + 1)) {
+      int from = i == 0 ? 0 : ends[i - 1];
+      restEnds[kept++] = out.writeRaw(encoded, from, ends[i] - from).size();
+    }
+    return new Requests(out.toArray(), restEnds);
   }
 
   public static Requests of(List<? extends Command.Request> requests) {
@@ -86,9 +121,9 @@ public final class Requests {
     final Requests encoded;
     private final List<Command.Request> requests;
 
-    Encoded(List<Command.Request> requests) {
+    Encoded(List<Command.Request> requests, Requests encoded) {
       this.requests = requests;
-      encoded = Requests.of(requests);
+      this.encoded = encoded;
     }
 
     @Override

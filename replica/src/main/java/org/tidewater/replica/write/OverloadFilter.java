@@ -1,5 +1,6 @@
 package org.tidewater.replica.write;
 
+import org.tidewater.replica.log.Requests;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -156,10 +157,7 @@ public final class OverloadFilter {
       send.accept(requests, done);
       return;
     }
-    List<Command.Request> rest = new ArrayList<>();
-    for (int i = putOff.nextClearBit(0); i < requests.size(); i = putOff.nextClearBit(i + 1)) {
-      rest.add(requests.get(i));
-    }
+    List<Command.Request> rest = Requests.without(requests, putOff);
     Consumer<Answer<List<Result>>> merge =
         answer -> {
           if (!(answer instanceof Answer.Ok<List<Result>>(List<Result> others))) {
