@@ -15,6 +15,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Pacing by lag](pacing-by-lag.md) | Can one mechanism replace the five controls on overload? |
 | [Windows, not rates](pacing-by-window.md) | Why did a short stall cost a minute, and how is a crowd started? |
 | [Cold starts](cold-starts.md) | What does a process need before it can carry half of its capacity? |
+| [Where the time goes](where-the-time-goes.md) | What holds the full network, and how far is that from the hardware's limit? |
 | [One line](one-line.md) | How do two ledgers refuse the same trades by name, with no word between them? |
 | [The wait while uncovered](uncovered-wait.md) | Can a bookmark take the place of an uncovered ledger's tags? |
 | [A pact of two](pact.md) | How can a replica restart beside a dead peer, if its disk may be old? |

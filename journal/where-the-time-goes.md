@@ -4,3 +4,64 @@
 One machine is full at 30,000, so it cannot say. What holds the full network between 90,000 and 200,000 a second, and what makes the wait long after a site is lost?
 
 **The machines.** The target allows 512 cores, and after a site is lost two thirds of them must carry everything. So fewer would not answer the question.
+
+## Method
+
+The network ran as 2,001 replicas and 667 keepers on 128 virtual machines of 4 cores: 44 in north, 44 in south, and 40 in a site 20 ms away. Eight more machines drove it.
+Their traffic goes through tunnels that use their own cores, and other tenants steal some of their time. So they are slower and less even than real servers.
+
+Each machine read its kernel's counters every 2 s: for itself, and for each thread the time that it ran and the time that it was ready but had no core. Waits come from `bench`'s `outcomes.csv`. Each figure is from one run.
+
+## At `eecf645c9`
+
+`full-stairs --rate 80000 --seconds 100` climbed from 15,000 to 145,000 a second. Every check held, and it levelled off at **85,000**. Then `full-spikes --rate 60000 --seconds 120` had north cut off for 42 s. That run **failed**: 142 parties were told up to 5 s late, 911 accepted trades expired, and 480,000 sides were refused. Nothing was lost or half done.
+
+| | Measured | The limit | How the limit was counted |
+|---|---|---|---|
+| 8 million trades | 6.5 million in 110 s. The rest were refused or could not settle | 10 s for the cores; 59 s for one root's loop | 640 µs a trade, which is the slope of the nodes' cores against the rate, over 512 cores; 7.3 µs a trade at the cash root |
+| The highest rate | 85,000 a second | 85,000 for the roots' links; 137,000 for the cash root's loop; 800,000 for the cores | Its leader sent 865 Mbit/s, about all that a tunnel carries, and its loop ran 62% of the time |
+| The typical trade, calm | 560 to 660 ms at 15,000 to 60,000 a second | About 70 ms | 16 commits in a row, each a round trip of 2 ms with a sync, and a hop of 1 ms to the next |
+| The slowest 1%, calm | 1.3 to 3.3 s | About 110 ms | The same with 25 commits |
+| The typical trade, without north | 1.3 to 2.3 s | About 360 ms | 16 commits of 20 ms, and the hops |
+| The slowest 1%, without north | 12 s, and some never | About 560 ms | The same with 25 commits |
+
+A phase here is one second's trades. A ledger has finished it when it has told its last outcome, and times run from the end of that second.
+
+| Phase | Half of the ledgers | 90% | The last | The long tail | Why the last were last |
+|---|---|---|---|---|---|
+| Starting the processes (by machine) | 28 s | 33 s | 38 s | 5 s | More processes |
+| 29,000 a second | 0.6 s | 0.8 s | 2.1 s | 1.3 s | Waiting for one bank, `bank-020` |
+| 52,000 a second | 0.7 s | 1.2 s | 2.0 s | 0.8 s | Waiting for the largest institution |
+| A spike to 104,000 | 1.0 s | 1.2 s | 1.9 s | 0.7 s | The same |
+| 116,000 a second offered | 5.8 s | 6.6 s | 7.4 s | 0.8 s | Everybody waits for the roots |
+| 2 s after the cut | 8.7 s | 11.5 s | 19.0 s | 7.5 s | Full machines, and refused sides that tried again |
+| 20 s after the cut | 5.8 s | 13.3 s | 17.4 s | 4.1 s | The same |
+
+| Share of the 512 cores' time, % | 15,000 to 29,000 a second | 60,000 | 85,000, at the ceiling | 60,000 without north |
+|---|---|---|---|---|
+| Computing | 23 | 24 | 32 | 26 |
+| In the kernel, for packets and syncs | 18 | 18 | 21 | 17 |
+| Of those two, in the tunnels | 6 | 6 | 7 | 6 |
+| Waiting for a disk | 2 | 2 | 2 | 1 |
+| Stolen by other tenants | 9 | 9 | 10 | 7 |
+| Idle | 49 | 47 | 36 | 49, with north's |
+| Replicas' threads: cores that ran; cores' worth that waited for one | 96; 98 | 115; 126 | 147; 206 | 126; 263 |
+| A machine sent, Mbit/s: the mean; the most | 17; 219 | 44; 598 | 62; 865 | 34; 509 |
+
+**Half of the cores were idle, yet threads waited for a core as long as they ran.** So the machines mostly waited, and the fault lay in how the work was spread.
+
+- **Leaders moved in herds.** A near machine led either no ledger or about 16, since all its processes reacted to the same reading at once. Two to six leaders changed each second with no fault, and the roots' changed nine times.
+- **The tail was one ledger on a crowded machine.** At 60,000 a second, about nine in ten of the trades that took over 1 s were the largest institution's. Its loop ran for 0.40 of the time, and waited for 0.49.
+- **The return was worse than the cut.** 529 replicas took copies at once, and the nodes went from 145 cores to 260.
+- **Most of the cost does not grow with the rate.** The nodes took 118 cores at 15,000 a second, and 172 at 85,000.
+
+## One machine
+
+The same build ran `full` by name at 30,000 a second on 32 cores, with a profiler on from 12 s to 32 s. It held 28,000 for twenty seconds with a p99 of 1.7 to 5 s, and then fell to about 19,000. Seven cores were idle, while the loops ran for 17.4 and waited for 5.4.
+
+| Share of the nodes' samples, % | |
+|---|---|
+| Applying | 39 |
+| The rest of the loops: consensus, links, sockets and HTTP | 40 |
+| Logs, snapshots and keepers | 13 |
+| Collectors and compilers | 8 |
