@@ -32,6 +32,7 @@ import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.liquidity.PausePolicies;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.oversight.Proposals;
+import org.tidewater.ledger.partial.PartialPolicies;
 import org.tidewater.ledger.posting.AccountHistory;
 import org.tidewater.ledger.posting.LostSpans;
 import org.tidewater.ledger.posting.Postings;
@@ -196,6 +197,8 @@ public interface LedgerReader {
   Supplier<Map<ClientId, List<Instruction>>> waitingParts();
 
   PausePolicies pausePolicies();
+
+  PartialPolicies partialPolicies();
 
   /** Any thread may ask. */
   Rulebook rulebook();

@@ -62,6 +62,7 @@ class ArchitectureTest {
           "calendar",
           "instrument",
           "naming",
+          "partial",
           "listing",
           "lifecycle",
           "intake",

@@ -30,6 +30,8 @@ enum Column {
   ALLEGEMENT,
   AMENDMENT,
   ACCRUED_INTEREST,
+  LEAST_PART,
+  WHOLE,
   BLOCK;
 
   private final String title = Json.name(this);

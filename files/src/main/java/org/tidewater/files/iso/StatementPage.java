@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -22,6 +23,15 @@ public record StatementPage(
   public record Booking(Statement.Movement movement, @Nullable InstructionState cause) {
     boolean isDebit() {
       return movement.amount().startsWith("-");
+    }
+
+    /** The part that it books, if its cause went in parts. */
+    Optional<Instalment> instalment(Market market) {
+      return cause == null || cause.parts() == null
+          ? Optional.empty()
+          : Instalment.allOf(cause, market).stream()
+              .filter(part -> part.hash().equals(movement.hash()))
+              .findAny();
     }
 
     String size() {
@@ -79,8 +89,10 @@ public record StatementPage(
     return booking ->
         booking.cause() == null
             ? List.of()
-            : known
-                .computeIfAbsent(booking.cause(), sharing)
-                .getOrDefault(booking.movement().account(), List.of());
+            : booking.cause().parts() != null
+                ? booking.instalment(market).map(Instalment::details).stream().toList()
+                : known
+                    .computeIfAbsent(booking.cause(), sharing)
+                    .getOrDefault(booking.movement().account(), List.of());
   }
 }

@@ -219,6 +219,7 @@ final class Story {
             null,
             null,
             null,
+            null,
             null));
   }
 

@@ -29,9 +29,11 @@ import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.posting.StatementReader;
 import org.tidewater.ledger.view.OpenInstructions;
+import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.connection.Reply;
@@ -93,7 +95,7 @@ public final class IsoStatements {
         Key key = keys.get(done++);
         // A reference may have been used again since.
         found
-            .filter(one -> key.hash().equals(String.valueOf(one.hash())))
+            .filter(one -> hashesOf(one).map(String::valueOf).anyMatch(key.hash()::equals))
             .map(one -> InstructionViews.state(new ClientId(key.client()), one, 0))
             .ifPresent(state -> causes.put(key, state));
       }
@@ -101,6 +103,13 @@ public final class IsoStatements {
     return movements.stream()
         .map(one -> new StatementPage.Booking(one, causes.get(Key.of(one))))
         .toList();
+  }
+
+  private static Stream<HashLock> hashesOf(Instruction one) {
+    Match.Parts parts = one.parts();
+    return parts == null
+        ? Stream.ofNullable(one.hash())
+        : parts.settled().stream().map(Match.Part::hash);
   }
 
   private static List<Optional<Instruction>> lookUpSome(List<Key> keys, LedgerReader books) {
