@@ -65,3 +65,8 @@ The same build ran `full` by name at 30,000 a second on 32 cores, with a profile
 | The rest of the loops: consensus, links, sockets and HTTP | 40 |
 | Logs, snapshots and keepers | 13 |
 | Collectors and compilers | 8 |
+
+## A slice, for the calm wait
+
+**The question.** Of a calm wait of 600 ms, how much is beats, how much is commits, and how much is waiting for a core? Would shorter beats or the optimising compiler at institutions shorten it?
+On one machine the processes share caches and have no tunnels, and earlier guesses from there [were wrong](waking-cold.md#spending-the-wait). `eighth` on 23 machines loads each about as the full network does.
