@@ -34,9 +34,11 @@ import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.context.Closures;
 import org.tidewater.ledger.context.Levels;
 import org.tidewater.ledger.context.TotalsRule;
+import org.tidewater.ledger.corporate.ActionReader;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.liquidity.PausePolicies;
+import org.tidewater.ledger.liquidity.Pauses;
 import org.tidewater.ledger.listing.LockLister;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.oversight.Proposals;
@@ -274,6 +276,7 @@ public final class Ledger implements StateMachine {
   @Override
   public @Nullable LedgerName syncTarget(Tree tree, @Nullable LedgerName asker) {
     LedgerName target = parts.trees.syncTarget(tree, asker);
+    target = target != null || asker != null ? target : parts.actions.syncTarget(tree);
     return target != null ? target : parts.rebuild.doubtedParent(tree, asker);
   }
 
@@ -304,8 +307,7 @@ public final class Ledger implements StateMachine {
   }
 
   private Function<Balances, Balances> marking(BalanceQuery query) {
-    boolean isInDoubt =
-        query.evenInDoubt() && parts.rebuild.whyUnreadable(query.account(), query::covers) != null;
+    boolean isInDoubt = query.evenInDoubt() && whyInDoubt(query) != null;
     return found ->
         isInDoubt && found instanceof Balances.Page page ? new Balances.InDoubt(page) : found;
   }
@@ -315,7 +317,19 @@ public final class Ledger implements StateMachine {
     if (parts.context.isFrozen()) {
       return Refusal.FROZEN;
     }
-    return query.evenInDoubt() ? null : parts.rebuild.whyUnreadable(query.account(), query::covers);
+    return query.evenInDoubt() ? null : whyInDoubt(query);
+  }
+
+  private @Nullable Refusal whyInDoubt(BalanceQuery query) {
+    Refusal refusal = parts.rebuild.whyUnreadable(query.account(), query::covers);
+    return refusal == null && parts.actions.mayLackVouchers(query.account(), query::covers)
+        ? Refusal.PROCEEDS_TO_COME
+        : refusal;
+  }
+
+  @Override
+  public ActionReader corporateActions() {
+    return parts.actions.reader();
   }
 
   private BalanceSheet.Positions positions(ToLongFunction<LedgerName> sentToChild) {
@@ -375,6 +389,11 @@ public final class Ledger implements StateMachine {
   }
 
   @Override
+  public Pauses.WhenAllShort pausesWhenAllShort(@Nullable AccountPath account) {
+    return parts.parties.allocator().pauses().whenAllShort(account);
+  }
+
+  @Override
   public PartialPolicies partialPolicies() {
     return parts.parties.partialPolicies();
   }
@@ -412,11 +431,13 @@ public final class Ledger implements StateMachine {
       return explain(client, brief, viewer);
     }
     Instruction whole = parts.reception.lookUp(client, brief.reference(), Abridgement.NONE);
-    if (whole != null && Objects.equals(whole.hash(), brief.hash())) {
+    if (whole == null || !viewer.covers(whole.order())) {
+      return null;
+    } else if (Objects.equals(whole.hash(), brief.hash())) {
       return explain(client, brief.withOrder(whole.order()), viewer);
     }
     // One by name changes its hash as it is matched or amended.
-    return whole != null && brief.match() != null && !brief.status().isFinal()
+    return brief.match() != null && !brief.status().isFinal()
         ? explain(client, whole, viewer)
         : null;
   }
@@ -541,6 +562,7 @@ public final class Ledger implements StateMachine {
     Map<Alarm, Long> alarms = parts.context.alarms();
     alarms.putAll(parts.recovery.standingAlarms());
     alarms.putAll(parts.rebuild.standingAlarms());
+    alarms.putAll(parts.actions.standingAlarms());
     return new Health(
         parts.book.size(),
         parts.parties.size(),

@@ -9,6 +9,7 @@ import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.RunningDigest;
+import org.tidewater.ledger.corporate.CorporateActions;
 import org.tidewater.ledger.gazette.Gazette;
 import org.tidewater.ledger.gazette.Publisher;
 import org.tidewater.ledger.intake.Reception;
@@ -56,11 +57,12 @@ final class Parts {
   final Precautions precautions;
   final Suspense suspense;
   final Rebuild rebuild;
+  final CorporateActions actions;
 
   Parts(LedgerConfig config, Shelf shelf, Salt salt) {
     this.shelf = shelf;
     context = new Context(config, salt);
-    links = new Links(config.neighbours(), digest);
+    links = new Links(config.neighbours(), digest, context.seals());
     lag = new Lag(context, links);
     succession = new Succession(context.levels(), links, this::tradesByName);
     counterparties = new Counterparties(context, links, () -> lag.millis(Route.TRADE));
@@ -86,7 +88,12 @@ final class Parts {
             restrictions,
             roster,
             new Publisher(context, book, gazette),
-            rebuild);
+            rebuild,
+            own ->
+                new CorporateActions(
+                    context, book, links, trees::holdersOfSecurities, rebuild, own));
+    actions = parties.actions();
+    context.heed(actions);
     reception = parties.reception();
     lostWork = parties.lostWork();
     precautions = parties.precautions();
@@ -106,6 +113,7 @@ final class Parts {
         + trees.heapBytes()
         + links.heapBytes()
         + gazette.heapBytes()
+        + actions.heapBytes()
         + counterparties.heapBytes()
         + reception.proposals().heapBytes()
         + reception.credentials().heapBytes()
@@ -126,7 +134,9 @@ final class Parts {
       return context.nowMillis();
     }
     return Math.min(
-        Math.min(counterparties.nextTimerMillis(), gazette.nextTimerMillis()),
+        Math.min(
+            Math.min(counterparties.nextTimerMillis(), actions.nextTimerMillis()),
+            gazette.nextTimerMillis()),
         Math.min(trees.nextTimerMillis(), parties.nextTimerMillis()));
   }
 
@@ -154,7 +164,7 @@ final class Parts {
             journal.sections(),
             List.of(context.seals().ticketMarks(), suspense.section(), lostWork.section()),
             rebuild.sections(),
-            List.of(reception.pools().section(), parties.feeds().section()))
+            List.of(reception.pools().section(), parties.feeds().section(), actions.section()))
         .flatMap(List::stream)
         .toList();
   }
@@ -170,6 +180,7 @@ final class Parts {
 
   private void posted(Account account, Asset asset, long amount, long balance, Cause cause) {
     journal.post(account, asset, amount, balance, cause);
+    actions.posted(account, asset, amount, balance, cause);
     if (amount < 0) {
       parties.allocator().debited(asset);
     }

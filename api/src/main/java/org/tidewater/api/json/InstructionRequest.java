@@ -40,6 +40,7 @@ public record InstructionRequest(
     @Nullable String tradeDate,
     @Nullable String allegement,
     @Nullable Integer amendment,
+    @Nullable Integer reallocation,
     @Nullable String accruedInterest,
     @Nullable String leastPart,
     @Nullable Boolean whole) {
@@ -80,6 +81,7 @@ public record InstructionRequest(
         (String) values.apply(InstructionField.TRADE_DATE),
         (String) values.apply(InstructionField.ALLEGEMENT),
         (Integer) values.apply(InstructionField.AMENDMENT),
+        (Integer) values.apply(InstructionField.REALLOCATION),
         (String) values.apply(InstructionField.ACCRUED_INTEREST),
         (String) values.apply(InstructionField.LEAST_PART),
         (Boolean) values.apply(InstructionField.WHOLE));
@@ -107,7 +109,13 @@ public record InstructionRequest(
   /** The same terms as their next amendment. Change them with {@link #with}, and instruct it. */
   public InstructionRequest amended() {
     return with(InstructionField.AMENDMENT, amendment == null ? 1 : amendment + 1)
-        .with(InstructionField.ALLEGEMENT, null);
+        .with(InstructionField.ALLEGEMENT, null)
+        .with(InstructionField.REALLOCATION, null);
+  }
+
+  /** The same terms as their next reallocation. Change the accounts, and instruct it. */
+  public InstructionRequest reallocated() {
+    return with(InstructionField.REALLOCATION, reallocation == null ? 1 : reallocation + 1);
   }
 
   public static Builder deliver(String reference, Instant deadline) {
@@ -145,6 +153,7 @@ public record InstructionRequest(
     private @Nullable String tradeDate;
     private @Nullable String allegement;
     private int amendment;
+    private int reallocation;
     private @Nullable String accruedInterest;
     private @Nullable String leastPart;
     private boolean whole;
@@ -236,6 +245,11 @@ public record InstructionRequest(
       return this;
     }
 
+    public Builder reallocation(int number) {
+      this.reallocation = number;
+      return this;
+    }
+
     /** The part of the cash leg that is accrued interest. */
     public Builder accruedInterest(Asset currency, long units) {
       this.accruedInterest = units == 0 ? null : Decimals.format(currency, units);
@@ -279,6 +293,7 @@ public record InstructionRequest(
           tradeDate,
           allegement,
           amendment == 0 ? null : amendment,
+          reallocation == 0 ? null : reallocation,
           accruedInterest,
           leastPart,
           whole ? true : null);

@@ -125,6 +125,7 @@ final class ColumnSynonyms {
           TRADE_DATE,
           ALLEGEMENT,
           AMENDMENT,
+          REALLOCATION,
           ACCRUED_INTEREST,
           BLOCK ->
           "";

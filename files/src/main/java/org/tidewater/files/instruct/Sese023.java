@@ -60,6 +60,7 @@ final class Sese023 {
           entry(Column.INTERNAL, List.of(NOTES)),
           entry(Column.BY_NAME, List.of(NOTES)),
           entry(Column.AMENDMENT, List.of(NOTES)),
+          entry(Column.REALLOCATION, List.of(NOTES)),
           entry(Column.ALLEGEMENT, List.of(NOTES)),
           entry(Column.TRADE_DATE, List.of("TradDtls/TradDt/Dt/Dt", "TradDtls/TradDt/Dt/DtTm")),
           entry(Column.COMMON_ID, List.of("SttlmTpAndAddtlParams/CmonId")),
@@ -86,6 +87,8 @@ final class Sese023 {
 
   private static final Pattern BY_NAME = Pattern.compile("(?<![^\\s,;])MATCH/(NAME)(?![^\\s,;.])");
   private static final Pattern AMENDMENT = Pattern.compile("(?<![^\\s,;])AMENDMENT/([^\\s,;]+)");
+  private static final Pattern REALLOCATION =
+      Pattern.compile("(?<![^\\s,;])REALLOCATION/([^\\s,;]+)");
   private static final Pattern LEAST_PART = Pattern.compile("(?<![^\\s,;])LEASTPART/([^\\s,;]+)");
   private static final Pattern ALLEGEMENT = Pattern.compile("(?<![^\\s,;])ALLEGEMENT/([^\\s,;]+)");
 
@@ -170,6 +173,7 @@ final class Sese023 {
     readNotes();
     readMark(Column.BY_NAME, BY_NAME, _ -> "true");
     readMark(Column.AMENDMENT, AMENDMENT, Words::count);
+    readMark(Column.REALLOCATION, REALLOCATION, Words::count);
     readMark(Column.LEAST_PART, LEAST_PART, Sese023::decimal);
     if (texts(requireNonNull(PATHS.get(Column.WHOLE))).contains("NPAR")) {
       draft.set(Column.WHOLE, "true", UnaryOperator.identity());

@@ -31,6 +31,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartList;
 import org.tidewater.ledger.command.PartRule;
 import org.tidewater.ledger.command.PartyNames;
+import org.tidewater.ledger.command.Reallocation;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Remarks;
 import org.tidewater.ledger.command.Side;
@@ -135,8 +136,17 @@ public final class Orders {
             .ending(until)
             .deferred(date, Objects.requireNonNullElse(request.hold(), false))
             .named(names);
+    Order.Settle numbered =
+        Objects.requireNonNullElse(
+            Fields.optional(
+                "reallocation",
+                request.reallocation(),
+                n -> Reallocation.of(order, n, securities, cash)),
+            order);
     return splitting(
-        request.accruedInterest() == null ? order : accruing(order, request.accruedInterest()),
+        request.accruedInterest() == null
+            ? numbered
+            : accruing(numbered, request.accruedInterest()),
         request);
   }
 

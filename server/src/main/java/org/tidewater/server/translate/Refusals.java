@@ -130,6 +130,7 @@ public final class Refusals {
           REFERENCE_REFUSED,
           REFERENCE_CONTROLLED,
           POOL_CLOSED,
+          ONLY_ACCOUNTS,
           NAMES_DIFFER ->
           ErrorCode.REFERENCE_CONFLICT;
       case POOL_INCOMPLETE, PART_OF_BLOCK -> ErrorCode.FORBIDDEN;
@@ -146,7 +147,7 @@ public final class Refusals {
       case INTERNAL_BY_NAME -> ErrorCode.TICKET_REQUIRED;
       case UNKNOWN_ALLEGEMENT -> ErrorCode.UNKNOWN_ALLEGEMENT;
       case ALLEGEMENT_DIFFERS, ALLEGEMENT_DISPUTED -> ErrorCode.ALLEGEMENT_MISMATCH;
-      case NOTHING_TO_AMEND -> ErrorCode.NOTHING_TO_AMEND;
+      case NOTHING_TO_AMEND, NOTHING_TO_REALLOCATE -> ErrorCode.NOTHING_TO_AMEND;
       case AWAITS_APPROVAL, MOVE_IS_WAITING -> ErrorCode.AWAITING_APPROVAL;
       case NOT_APPROVED,
           APPROVAL_LAPSED,
@@ -159,12 +160,12 @@ public final class Refusals {
       case DECIDED_OTHERWISE -> ErrorCode.ALREADY_DECIDED;
       case OWN_PROPOSAL, ALLEGEMENT_FORBIDDEN -> ErrorCode.FORBIDDEN;
       case TOO_MANY_PROPOSALS -> ErrorCode.OVERLOADED;
-      case ALREADY_MATCHED -> ErrorCode.ALREADY_MATCHED;
+      case ALREADY_MATCHED, GOES_IN_PARTS -> ErrorCode.ALREADY_MATCHED;
       case ATTEMPT_UNDER_WAY, JUST_LISTED, GROUNDS_CHANGED -> ErrorCode.OVERLOADED;
       case BOOKS_LOST -> ErrorCode.BOOKS_LOST;
       case NOTHING_TO_CLAIM -> ErrorCode.NOT_FOUND;
       case UNCLAIMED_SETTLEMENT -> ErrorCode.IN_SUSPENSE;
-      case ALREADY_CLAIMED, PREDATES_LOSS -> ErrorCode.REBUILD_CONFLICT;
+      case ALREADY_CLAIMED, PREDATES_LOSS, REALLOCATION_LOST -> ErrorCode.REBUILD_CONFLICT;
       case STILL_SOUGHT -> ErrorCode.OVERLOADED;
       case TICKET_UNEXPECTED, TICKET_BY_NAME -> ErrorCode.TICKET_UNEXPECTED;
       case TICKET_MISMATCH, OTHER_DAY, DATE_UNTOLD, OTHER_ISSUER, OTHER_TAKER ->
@@ -211,7 +212,18 @@ public final class Refusals {
           DECIDED_ELSEWHERE,
           NOBODY_SAW_IT_SETTLE ->
           ErrorCode.REBUILD_CONFLICT;
-      case SUSPENSE_ACCOUNT -> ErrorCode.INVALID_VALUE;
+      case SUSPENSE_ACCOUNT, INCOME_ACCOUNT, VOUCHER -> ErrorCode.INVALID_VALUE;
+      case UNKNOWN_ACTION -> ErrorCode.NOT_FOUND;
+      case ACTION_CONFLICT -> ErrorCode.REFERENCE_CONFLICT;
+      case RECORD_TIME_TOO_NEAR,
+          TOO_MANY_ACTIONS,
+          NOT_RECORDED,
+          WRONG_TOTAL,
+          ACTION_PAID,
+          ACTION_WITHDRAWN,
+          PAYOUT_NOT_HELD ->
+          ErrorCode.INVALID_VALUE;
+      case PROCEEDS_TO_COME -> ErrorCode.IN_SUSPENSE;
       case NOT_A_CHILD -> ErrorCode.NOT_A_CHILD;
       // The server draws the secret, so a bad one is no fault of the client's.
       case BAD_SECRET -> ErrorCode.INTERNAL_ERROR;

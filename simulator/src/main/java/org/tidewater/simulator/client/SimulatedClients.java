@@ -15,9 +15,11 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reallocation;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.ledger.view.OpenInstructions;
@@ -60,6 +62,7 @@ public final class SimulatedClients {
   private final Introductions cards;
   private final Map<LedgerName, Long> epochs = new HashMap<>();
   private boolean bids = true;
+  private boolean staysWithLeaders;
 
   public SimulatedClients(Cluster cluster, ClientHistory history, Faults faults) {
     this.cluster = cluster;
@@ -84,6 +87,12 @@ public final class SimulatedClients {
   /** From now on buyers get no tag, so that a script can stage the path that retries take. */
   public void makeNoBids() {
     bids = false;
+  }
+
+  /** From now on instructions go to leaders first, and events are followed only there. */
+  public void stayWithLeaders() {
+    staysWithLeaders = true;
+    follower.followLeadersOnly();
   }
 
   /** For a script with clients of its own, or whose ledgers forget their events. */
@@ -158,11 +167,25 @@ public final class SimulatedClients {
     follow(party, callFor(party, () -> amendment, PATIENCE_MILLIS)::start);
   }
 
+  /** Asks for other accounts on the terms that it knows of, as soon as it has been accepted. */
+  public void reallocate(
+      SimulatedParty party, int number, @Nullable Split securities, @Nullable Split cash) {
+    follow(
+        party,
+        dueMillis -> {
+          Order.Settle next =
+              Reallocation.of((Order.Settle) party.order(), number, securities, cash);
+          party.reallocating(next);
+          callFor(party, () -> next, PATIENCE_MILLIS).start(dueMillis);
+        });
+  }
+
   private SimulatedCall callFor(SimulatedParty party, Supplier<Order> order, long patienceMillis) {
     Dice own = nextDice(party.reference().value());
     Instructing caller = new Instructing(cluster.world(), history, party, order, () -> bids, own);
     return new SimulatedCall(cluster, history, faults, party.ledger(), own, patienceMillis, caller)
-        .inEpoch(epochs.getOrDefault(party.ledger(), 0L));
+        .inEpoch(epochs.getOrDefault(party.ledger(), 0L))
+        .firstToLeader(staysWithLeaders);
   }
 
   /** Starts a call once a party is accepted. It was due as soon as that party got through. */
