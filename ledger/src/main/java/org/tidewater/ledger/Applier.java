@@ -43,6 +43,7 @@ final class Applier {
     parts.reception.endEntry();
     parts.parties.endEntry();
     parts.links.endEntry();
+    parts.journal.endEntry();
     loaded += inputs.loaded();
     mostVisits = Math.max(mostVisits, parts.book.visits() - visits);
     return results;
@@ -79,6 +80,7 @@ final class Applier {
     switch (command) {
       case Command.Request request -> {
         inputs.reach(first);
+        Preparation.announce(request, parts);
         result = parts.reception.serve(request);
       }
       case Command.Deliver delivery -> deliver(delivery, inputs, first);

@@ -12,11 +12,13 @@ import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartRule;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.instruction.Division;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.seal.HolderCode;
+import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
@@ -118,6 +120,38 @@ record OldRequest(
     return part == WHOLE && lacking.size() == 2 && order.leastPart() != 0
         ? new OldRequest(client, reference, order, own, null, lacking, null, 0)
         : null;
+  }
+
+  /**
+   * This part, of the size that one of its legs shows. Null if that is cash which fits several
+   * sizes, or a buyer's, who knows the price only to within a tolerance.
+   */
+  @Nullable OldRequest sizedBy(Leg found) {
+    if (part != 0 || lacking.size() != 2) {
+      return this;
+    }
+    long quantity = unitsIn(Tree.SECURITIES);
+    long amount = unitsIn(Tree.CASH);
+    long step = found.amount().units();
+    if (found.tree() == Tree.CASH) {
+      step = order.mayBid() ? 0 : PartRule.onlyUnitsWorth(step, amount, quantity);
+    }
+    if (step == 0) {
+      return null;
+    }
+    long cash = Math.max(1, PartRule.shareOf(amount, step, quantity));
+
+    Amount lacked = new Amount(found.tree() == Tree.CASH ? step : cash);
+    Map<Direction, Leg> legs = new EnumMap<>(lacking);
+    legs.replaceAll((_, leg) -> leg.tree() == found.tree() ? found : new Leg(leg.asset(), lacked));
+    return new OldRequest(client, reference, order, own, hash, legs, lastCutoff, part);
+  }
+
+  private long unitsIn(Tree tree) {
+    return lacking.values().stream()
+        .filter(leg -> leg.tree() == tree)
+        .mapToLong(leg -> leg.amount().units())
+        .sum();
   }
 
   /** Whether no other instruction can have had its {@link #hash}. A ticket may change hands. */

@@ -39,6 +39,7 @@ public final class BenchCommand extends Subcommand {
   private static final List<String> LOCAL_OPTIONS =
       List.of(
           "--unpacked",
+          "--alone",
           "--faults",
           "--kill-leader",
           "--lose-site",
@@ -74,8 +75,29 @@ public final class BenchCommand extends Subcommand {
       description = "With --by-name, gives no id, so every trade is matched by notes.")
   boolean noIds;
 
+  @Option(
+      names = "--parts",
+      description = "With --by-name, every institution allows partial settlement.")
+  boolean parts;
+
+  @Option(
+      names = "--small-parts",
+      description = "With --parts, each trade's least part is a sixteenth, whatever that is worth.")
+  boolean smallParts;
+
+  @Option(names = "--no-pause", description = "Every institution turns the pause off.")
+  boolean noPause;
+
   @Option(names = "--unpacked", description = "Gives each replica its own process.")
   boolean unpacked;
+
+  @Option(
+      names = "--alone",
+      paramLabel = "LEDGER",
+      description =
+          "Gives its replicas processes of their own, so that its loops' shares are its cost."
+              + " Named as for --kill-leader.")
+  @Nullable String alone;
 
   @Option(
       names = "--faults",
@@ -191,6 +213,7 @@ public final class BenchCommand extends Subcommand {
         new Probes(readsPerSecond, everySeconds == null ? null : Duration.ofSeconds(everySeconds));
     Bench bench = new Bench(workload, results, warmUp, probes, out::println);
     bench.pair(pairing());
+    bench.choose(new Bench.Liquidity(parts, smallParts, !noPause));
     bench.dueAt(Duration.ofSeconds(dueSeconds));
     Summary summary =
         running != null
@@ -232,7 +255,15 @@ public final class BenchCommand extends Subcommand {
   }
 
   private void checkOptions() {
+    require(
+        alone == null || (!unpacked && wiped == null),
+        "--alone does not go with --unpacked or --wipe");
     require(byName || !noIds, "--no-ids needs --by-name");
+    require(byName || !parts, "--parts needs --by-name");
+    require(parts || !smallParts, "--small-parts needs --parts");
+    require(
+        !parts || (!noIds && !keeperWiped && drivers.isEmpty() && readsPerSecond == 0),
+        "--parts does not go with --no-ids, --wipe-keeper, --drivers or --reads");
     require(drivers.isEmpty() || running != null, "--drivers needs --running");
     require(Set.copyOf(drivers).size() == drivers.size(), "--drivers names one twice");
     drivers.forEach(Address::parse);
@@ -274,6 +305,9 @@ public final class BenchCommand extends Subcommand {
     int cores = Runtime.getRuntime().availableProcessors();
     Traffic traffic = Traffic.of(workload.topology(), workload.traffic());
     Packing packing = Packing.toFit(workload.topology(), replicas, cores, traffic);
+    if (alone != null) {
+      packing = packing.withOwnProcesses(LeaderKills.find(workload, alone));
+    }
     if (rolledTo != null && packing.operators().size() == 1) {
       // Or no two neighbours would ever be of different releases.
       return packing.withOwnProcesses(workload.topology().root(Tree.CASH));

@@ -30,6 +30,7 @@ import org.tidewater.server.http.connection.HeadRequests;
 import org.tidewater.server.http.connection.HttpConnection;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.connection.ShortBody;
+import org.tidewater.server.http.connection.Spelling;
 import org.tidewater.server.http.control.ApprovalEndpoints;
 import org.tidewater.server.http.control.CounterpartyEndpoints;
 import org.tidewater.server.http.control.CredentialEndpoints;
@@ -37,6 +38,7 @@ import org.tidewater.server.http.control.DeskEndpoints;
 import org.tidewater.server.http.control.KnownOperators;
 import org.tidewater.server.http.control.LimitEndpoints;
 import org.tidewater.server.http.control.MembershipEndpoints;
+import org.tidewater.server.http.control.PartialEndpoints;
 import org.tidewater.server.http.control.PauseEndpoints;
 import org.tidewater.server.http.control.ProcedureEndpoints;
 import org.tidewater.server.http.control.RebuildEndpoints;
@@ -80,6 +82,7 @@ public final class HttpApi {
   private final byte[] openApi = readOpenApi();
   private final ProcedureEndpoints procedures = new ProcedureEndpoints();
   private final ConnectionRoom room;
+  private final Spelling spelling;
   private final UpgradeEndpoints upgrade;
 
   /**
@@ -96,7 +99,9 @@ public final class HttpApi {
       KnownOperators knownOperators,
       Function<LedgerName, LedgerKey> keys,
       Upgrades upgrades,
-      long descriptors) {
+      long descriptors,
+      boolean hasSpareCore) {
+    this.spelling = new Spelling(hasSpareCore);
     this.upgrade = new UpgradeEndpoints(upgrades);
     this.writes = new Writes(keys);
     this.uploadStarts = new UploadStarts(keys);
@@ -112,7 +117,7 @@ public final class HttpApi {
   public void configure(ChannelPipeline pipeline) {
     Channel channel = pipeline.channel();
     room.enter(channel);
-    HttpConnection connection = new HttpConnection(channel, room);
+    HttpConnection connection = new HttpConnection(channel, room, spelling);
     pipeline.addLast(
         // One turn's replies leave as one TLS record and one system call.
         new FlushConsolidationHandler(
@@ -257,6 +262,8 @@ public final class HttpApi {
       case PREPARE_RAISE -> LimitEndpoints.prepare(caller, body, reply);
       case PAUSE -> PauseEndpoints.show(request, reply);
       case SET_PAUSE -> PauseEndpoints.set(request, body, reply);
+      case PARTIALS -> PartialEndpoints.show(request, reply);
+      case SET_PARTIALS -> PartialEndpoints.set(request, body, reply);
       case EXCUSE -> ProcedureEndpoints.excuse(caller, body, reply);
       case COUNT_FUNDS -> RebuildEndpoints.countFunds(caller, body, reply);
       case REBUILD -> RebuildEndpoints.rebuild(caller, reply);
