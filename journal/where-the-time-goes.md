@@ -70,3 +70,28 @@ The same build ran `full` by name at 30,000 a second on 32 cores, with a profile
 
 **The question.** Of a calm wait of 600 ms, how much is beats, how much is commits, and how much is waiting for a core? Would shorter beats or the optimising compiler at institutions shorten it?
 On one machine the processes share caches and have no tunnels, and earlier guesses from there [were wrong](waking-cold.md#spending-the-wait). `eighth` on 23 machines loads each about as the full network does.
+
+We ran it at 12,500 a second, on `11e849c82` with [a trace and knobs](../experiments/knobs-on-sites). The settings took turns every 15 s. Its routes are deeper than `full`'s, and its near machines were 75% busy.
+
+| Mean at a leader, ms | Waiting for its entry | From proposing to letting go | The same without north | The round trip that this needs |
+|---|---|---|---|---|
+| A root, alone on its machine | 1 | 7 to 12 | 27 | 2; 20 |
+| A custodian or a bank | 12 | 13 to 18 | 57 | The same |
+| An institution | 53, and 47 more for its bookmark before it tells a client | 28 to 34 | 72, and 100 for the bookmark | The same |
+
+A trade passes an institution three times, a root four times and a hub about eight. So of 500 ms, about 300 is beats and bookmarks, 30 is the network and the disks, and **170 is waiting for a core or for applying**. Without north, that last part is about 500.
+
+| Tried, each alone | p50; p99, ms | Verdict |
+|---|---|---|
+| As shipped | 600; 1,030 and 490; 720 | |
+| Beats of 3 and 8 ms at roots and hubs | 610; 1,110 and 530; 800 | No gain. Commits grew by as much as the beats shrank |
+| A hold of 25 ms at institutions | 1,820; 7,600 and 640; 1,210 | Worse |
+| Both, and a bookmark every 25 ms | 1,500; 4,940 and 860; 2,340 | Worse |
+| All beats a fifth as long | 1,010; 2,310 and 860; 3,710 | Worse |
+| Timers may wait 100 ms for an entry of work | 710; 1,390 and 610; 1,840 | It saves a root a sixth of its entries, and no wait |
+| The optimising compiler in every process | 560; 780 after five minutes. Before that, up to 3,085; 13,463 | The loops then took 15 to 17 cores in place of 23. But the compilers still took 2.7 after ten minutes, and the first two minutes refused work |
+| With that, institutions at a lower priority | 520 to 570, against 560 to 590 | Within the noise |
+| With that, time slices of 0.3 ms for hubs and keepers | 540 to 590 | No gain |
+
+**A wrong guess.** We took the idle quarter of each machine for room, and expected shorter beats to use it. But twenty processes on four virtual cores queue long before the machine is full, and every entry wakes four of them with cold caches.
+So on such machines the wait can only fall with the cost of an entry. Compiled code that is kept from one start to the next would give a third of it, and JDK 25 has none.
