@@ -28,6 +28,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Gridlock](gridlock.md) | Can a ring of trades with no spare cash settle? No design that we tried keeps the promises. |
 | [Secrets and links](secrets-and-links.md) | How are secrets derived, and what must links carry, for matching, rebuilds and rolling upgrades? |
 | [Rebuilding](rebuilding.md) | How can a ledger that has forgotten its last work learn it from its neighbours? |
+| [Rebuilding in step](rebuilding-in-step.md) | How does a hub or a root take millions of lost settlements within its usual heap? |
 | [Wide disasters](wide-disasters.md) | How do both ends of a link compare their balances, and what did losing any set of ledgers show? |
 | [Lost matches](lost-matches.md) | How does a rebuilt ledger know which instructions were matched? |
 | [Epochs](epochs.md) | What may a request from before a loss still do? |

@@ -83,7 +83,7 @@ Their desks may be halfway through sending everything again. So they open with a
 - A needless `--accept-local-loss` ends that ledger's own open instructions. A recovered cash root always needs the flag, and `LostInstructionsTest` shows that no client's trade ends with it.
 - A purchase by name whose seller left out its mark is claimed only once [the operator has allocated it](bugs/unmarked-purchase-is-not-found.md).
 - A child that has just accepted a loss goes back behind if its parent then gives up the books that confirmed it. "Just" was the quarantine, and is now an hour, so that clearing alarms changes nothing else. That can [set back a child that lacks nothing](bugs/parent-rebuild-sets-child-back.md).
-- Marking what was open is still [one entry](bugs/one-entry-walks-a-table.md). After a restore the outcomes follow at the pace of retries.
+- A rebuild still marks what was open in [one entry](bugs/one-entry-walks-a-table.md). After a restore the outcomes follow at the pace of retries.
 
 ## What a desk met
 

@@ -88,7 +88,7 @@ The outside check found that settlements were booked in order of hash, so a stat
 ## What is left
 
 - A neighbour that runs 0.4.0 states no [totals](wide-disasters.md#comparing-each-link), so a difference on its link shows only at the next settlement.
-- All the evidence is on the heap, and is [booked in one log entry](bugs/rebuild-is-one-entry.md).
+- A hub or a root [books as it hears](rebuilding-in-step.md). [Some evidence](bugs/rebuild-is-one-entry.md) is still on the heap until the end.
 - A rebuild could replace the confirming of a restored ledger, with its witnesses. It is kept, because it changes nothing at the neighbours, so a later disk can still be put back.
 
 ## Choices in the model

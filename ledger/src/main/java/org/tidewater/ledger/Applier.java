@@ -9,12 +9,14 @@ import org.tidewater.ledger.command.Rebuilding;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.link.Link;
-import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageView;
 
 /** Applies a log entry's commands: the one way in which a ledger changes. */
 final class Applier {
+
+  /** A restored ledger with no more open instructions than this serves as it is confirmed. */
+  private static final int FIRST_ROWS = 1_000;
 
   private final Parts parts;
   private final Lookahead lookahead;
@@ -105,7 +107,7 @@ final class Applier {
   }
 
   private void recover(Command.Recovering finding, long timeMillis) {
-    boolean wasConfirming = parts.recovery.stage() == Recovery.Stage.CONFIRMING;
+    boolean wasConfirmed = parts.recovery.isConfirmed();
     boolean awaited = parts.recovery.awaitsParent();
     long wentBackToMillis = parts.recovery.wentBackToMillis();
     if (finding instanceof Rebuilding step) {
@@ -114,12 +116,16 @@ final class Applier {
       parts.recovery.apply(finding);
       parts.rebuild.concludeIfDue();
     }
-    if (wasConfirming && parts.recovery.isServing()) {
+    if (!wasConfirmed && parts.recovery.isConfirmed()) {
       parts.journal.noteLoss(wentBackToMillis);
       long restoredMillis = parts.recovery.restoredMillis();
       long untilMillis = Math.max(timeMillis, restoredMillis);
       parts.precautions.take(
           parts.context.loss().next(wentBackToMillis, untilMillis, restoredMillis, false));
+    }
+    int rows = finding instanceof Rebuilding.BookMore(int steps) ? steps : FIRST_ROWS;
+    if (parts.recovery.isConfirmed() && parts.lostWork.markMore(rows)) {
+      parts.recovery.endRestore();
       parts.actions.noteLoss();
     }
     if (awaited && !parts.recovery.awaitsParent()) {

@@ -68,10 +68,14 @@ record PartsInRebuild(Parts parts) implements Workings {
             .loss()
             .next(lostFromMillis, timeMillis, parts.recovery.restoredMillis(), true));
     parts.advanceTo(timeMillis);
-    parts.actions.noteLoss();
     parts.trees.forgetRecords();
     parts.links.all().forEach(link -> parts.context.levels().doubt(link.neighbour()));
     parts.lostWork.forgetRecords();
+  }
+
+  @Override
+  public void hasHeardEnough() {
+    parts.actions.noteLoss();
   }
 
   @Override

@@ -147,6 +147,10 @@ abstract class RebuildFixture {
         .config()
         .neighbours()
         .forEach(one -> net.apply(ledger, new Command.Compared(one, 0, 0)));
+    while (net.ledgers.get(ledger).rebuild().needsSteps()) {
+      net.restoreTwin(ledger);
+      net.apply(ledger, new Rebuilding.BookMore(500));
+    }
     net.restoreTwin(ledger);
   }
 
@@ -252,7 +256,7 @@ abstract class RebuildFixture {
       return truth;
     }
     var isTotal =
-        truth.items().stream()
+        truth.atLevel(2).items().stream()
             .collect(Collectors.partitioningBy(Testimony.Total.class::isInstance));
     List<Testimony.Item> said = new ArrayList<>(lies.get(witness).apply(isTotal.get(false)));
     said.addAll(statesTotalsWithLies ? isTotal.get(true) : List.of());

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Rebuilding;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.table.Salt;
@@ -19,6 +21,9 @@ import org.tidewater.protocol.value.SettlementDate;
 /** A loss at a ledger with more open instructions than one entry may visit. */
 class RebuildSweepsTest extends RebuildFixture {
   private static final int CROWD = 2_100;
+
+  /** That any one entry has allocated at the latest copy of the books. */
+  private long mostBytes;
 
   @Test
   void theyEndAFewAtATimeAndNoneSettlesMeanwhile() {
@@ -43,7 +48,6 @@ class RebuildSweepsTest extends RebuildFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "one-entry-walks-a-table", withExceptions = AssertionError.class)
   void noEntryOfARestoreGrowsWithTheOpenInstructions() {
     crowd();
     long few = bytesAllocatedByARestore();
@@ -53,21 +57,49 @@ class RebuildSweepsTest extends RebuildFixture {
   }
 
   private long bytesAllocatedByARestore() {
-    Ledger live = net.ledgers.get("beta");
-    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    long bytes = 0;
     // The first time also loads classes.
     for (int round = 0; round < 2; round++) {
-      Ledger books = Ledger.restore(live.config(), live.snapshot(), live.shelf(), Salt.NONE);
-      books.apply(net.nowMillis, new Command.Restored());
-      long before = threads.getCurrentThreadAllocatedBytes();
-      live.config()
-          .neighbours()
-          .forEach(one -> books.apply(net.nowMillis, new Command.Compared(one, 0, 0)));
-      books.apply(net.nowMillis, new Command.Tick());
-      bytes = threads.getCurrentThreadAllocatedBytes() - before;
+      Ledger books = restoredCopy();
+      books.config().neighbours().forEach(one -> apply(books, new Command.Compared(one, 0, 0)));
+      while (books.rebuild().needsSteps()) {
+        apply(books, new Rebuilding.BookMore(2_000));
+      }
+      apply(books, new Command.Tick());
+      assertThat(books.oldInstructions().ending()).isPositive();
     }
-    return bytes;
+    return mostBytes;
+  }
+
+  @Test
+  @ExpectedToFail(value = "one-entry-walks-a-table", withExceptions = AssertionError.class)
+  void norOfARebuild() {
+    crowd();
+    long few = bytesAllocatedToBeginARebuild();
+    IntStream.range(0, 9).forEach(_ -> crowd());
+
+    assertThat(bytesAllocatedToBeginARebuild()).isLessThan(few * 3 / 2);
+  }
+
+  private long bytesAllocatedToBeginARebuild() {
+    for (int round = 0; round < 2; round++) {
+      apply(restoredCopy(), new Rebuilding.Begin(net.nowMillis, List.of()));
+    }
+    return mostBytes;
+  }
+
+  private Ledger restoredCopy() {
+    Ledger live = net.ledgers.get("beta");
+    Ledger books = Ledger.restore(live.config(), live.snapshot(), live.shelf(), Salt.NONE);
+    books.apply(net.nowMillis, new Command.Restored());
+    mostBytes = 0;
+    return books;
+  }
+
+  private void apply(Ledger books, Command command) {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    books.apply(net.nowMillis, command);
+    mostBytes = Math.max(mostBytes, threads.getCurrentThreadAllocatedBytes() - before);
   }
 
   private void crowd() {

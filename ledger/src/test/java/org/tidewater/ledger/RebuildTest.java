@@ -319,23 +319,22 @@ class RebuildTest extends RebuildFixture {
 
   @Test
   @ExpectedToFail(value = "rebuild-is-one-entry", withExceptions = AssertionError.class)
-  void whatARebuildKeepsOnTheHeapDoesNotGrowWithWhatWasLost() {
-    List<Long> bytes = new ArrayList<>();
-    for (int round = 0; round < 2; round++) {
-      for (int left = 100; left > 0; left--) {
-        pay("beta", "gamma");
-        pay("gamma", "beta");
-        net.acknowledgeAll();
-      }
-      begin("bank2");
-      long before = storedBytesOf("bank2");
-      hear("bank2", "C");
-      bytes.add(storedBytesOf("bank2") - before);
-      hear("bank2", "beta");
-      goOn("bank2");
-    }
+  void whatAnInstitutionsRebuildKeepsOnTheHeapDoesNotGrowWithWhatWasLost() {
+    assertThat(bytesKeptAfterLosing(200)).isLessThan(bytesKeptAfterLosing(100) * 3 / 2);
+  }
 
-    assertThat(bytes.getLast()).isLessThan(bytes.getFirst() * 3 / 2);
+  private static long bytesKeptAfterLosing(int payments) {
+    RebuildTest test = new RebuildTest();
+    test.fundAndBackUp();
+    for (int left = payments / 2; left > 0; left--) {
+      test.pay("beta", "gamma");
+      test.pay("gamma", "beta");
+      test.net.acknowledgeAll();
+    }
+    test.begin("beta");
+    long before = test.storedBytesOf("beta");
+    test.hear("beta", "bank2");
+    return test.storedBytesOf("beta") - before;
   }
 
   private long storedBytesOf(String ledger) {

@@ -167,13 +167,10 @@ public final class Outage {
             Kind.PARENT,
             "%s has restarted, and waits to hear from: %s. Mend that link."
                 .formatted(ledger, String.join(", ", now.unheard())))
-        .say(
-            "If it will not return or has lost its own books, and these are the very disks that the replicas last wrote to:")
-        .run(lines.at("vouch", "--replica " + leader, "--disk-is-current"))
-        .say(
-            "If it has lost its books and these disks may be old, rebuild this ledger too"
-                + funds(now))
-        .run(rebuild(now));
+        .say("If it has lost its own books, and these disks may be old, rebuild this one too" + funds(now))
+        .run(rebuild(now))
+        .say("If it is lost or will not return, and these are the very disks that the replicas last wrote to:")
+        .run(lines.at("vouch", "--replica " + leader, "--disk-is-current"));
   }
 
   private Step behind(Condition now, String why) {

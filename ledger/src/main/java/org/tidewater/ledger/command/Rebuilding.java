@@ -29,7 +29,7 @@ public sealed interface Rebuilding extends Command.Recovering {
   /** A custodian or a bank waits no longer for its children. */
   record GoOn() implements Rebuilding {}
 
-  /** Goes on with what has been heard. A step handles one settlement. */
+  /** Goes on with what has been heard. A step handles one settlement or instruction. */
   record BookMore(int steps) implements Rebuilding {}
 
   /** What this ledger's own journal says of attempts that its neighbours have named. */

@@ -8,6 +8,7 @@ import org.tidewater.protocol.message.MessageCodec;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Memo;
@@ -63,6 +64,12 @@ public record Testimony(List<Item> items, @Nullable End end) {
     /** For a link that must be cut once more, past this position. */
     public Request again(long sentNow) {
       return new Request(id + 1, since, booksMillis, sentNow, acknowledged, received, rootIsLost);
+    }
+
+    /** For books that now have every settlement up to this position. */
+    public Request after(long position) {
+      return new Request(
+          id, Math.max(since, position), booksMillis, sent, acknowledged, received, rootIsLost);
     }
 
     public Request withRootLost() {
@@ -124,6 +131,13 @@ public record Testimony(List<Item> items, @Nullable End end) {
 
   /** What the sender's end of the link has in a tree, with each balance weighted by its asset. */
   public record Total(Tree tree, long weightedSum) implements Item {}
+
+  /** From books that serve: every settlement up to this position is in this page or an earlier. */
+  public record Through(long position) implements Item {
+    public Through {
+      checkPosition(position);
+    }
+  }
 
   /** From the depository: a child says that it has booked this attempt, and has no seal to show. */
   public record Hearsay(Cutoff cutoff, Secret secret) implements Item {
@@ -187,17 +201,25 @@ public record Testimony(List<Item> items, @Nullable End end) {
     return position <= LAST_POSITION;
   }
 
-  /** Without what level 2 has added. */
-  public Testimony atFirstLevel() {
+  /** Without what later levels have added. */
+  public Testimony atLevel(int level) {
     return new Testimony(
         items.stream()
-            .filter(item -> !(item instanceof Total || item instanceof Noticed))
+            .filter(item -> levelOf(item) <= level)
             .map(item ->
-                item instanceof Posted one
+                level == Dialect.FIRST_LEVEL && item instanceof Posted one
                     ? new Posted(one.position(), one.settlement(), one.via(), one.seal())
                     : item)
             .toList(),
         end);
+  }
+
+  private static int levelOf(Item item) {
+    return switch (item) {
+      case Posted _, Open _, Awaited _, Decided _, Undecided _, Hearsay _ -> Dialect.FIRST_LEVEL;
+      case Total _ -> Dialect.PRIVATE_LEVEL;
+      case Through _, Noticed _ -> Dialect.THIRD_LEVEL;
+    };
   }
 
   public void write(ByteWriter out) {
@@ -239,6 +261,7 @@ public record Testimony(List<Item> items, @Nullable End end) {
       case Awaited leg ->
           leg.hash().write(out.writeByte(5).writeEnum(leg.tree()).writeEnum(leg.direction()));
       case Total(Tree tree, long sum) -> out.writeByte(7).writeEnum(tree).writeLong(sum);
+      case Through(long position) -> out.writeByte(9).writeLong(position);
       case Undecided(Attempt attempt) -> attempt.write(out.writeByte(4));
       case Noticed(Message.Notice notice) -> MessageCodec.write(notice, out.writeByte(10));
     }
@@ -271,6 +294,7 @@ public record Testimony(List<Item> items, @Nullable End end) {
       }
       case 6 -> new Hearsay(Cutoff.read(in), Secret.read(in));
       case 7 -> new Total(Tree.read(in), in.readLong());
+      case 9 -> new Through(in.readLong());
       case 4 -> new Undecided(Attempt.read(in));
       case 10 -> {
         if (MessageCodec.read(in) instanceof Message.Notice notice) {

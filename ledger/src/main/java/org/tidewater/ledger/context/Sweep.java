@@ -46,12 +46,21 @@ public final class Sweep {
   public void run(long nowMillis, IntConsumer visit) {
     if (nowMillis >= nextMillis()) {
       nextMillis = nowMillis + 1;
-      for (int left = ROWS_A_MILLISECOND; left > 0 && isUnderWay(); left--) {
-        int slot = next;
-        passOver(slot);
-        visit.accept(slot);
-      }
+      step(ROWS_A_MILLISECOND, visit);
     }
+  }
+
+  /** For books whose time stands still. */
+  public void step(int rows, IntConsumer visit) {
+    for (int left = rows; left > 0 && isUnderWay(); left--) {
+      int slot = next;
+      passOver(slot);
+      visit.accept(slot);
+    }
+  }
+
+  public void stop() {
+    moveTo(Rows.NONE);
   }
 
   public long nextMillis() {

@@ -347,7 +347,6 @@ public final class Recovery {
       case Command.Excused(LedgerName child) -> {
         if (whyNotExcusable(child) == null && excused.add(child)) {
           context.closures().set(child, true);
-          serveIfConfirmed();
         }
       }
     }
@@ -389,7 +388,6 @@ public final class Recovery {
     if (!isExcused(neighbour)) {
       disputed.remove(neighbour);
     }
-    serveIfConfirmed();
   }
 
   private void noteUnwitnessed(LedgerName neighbour) {
@@ -409,16 +407,21 @@ public final class Recovery {
     }
   }
 
-  private void serveIfConfirmed() {
-    if (stage == Stage.CONFIRMING && neighbours().noneMatch(this::awaits)) {
-      stage = Stage.SERVING;
-      compared.values().removeIf(comparison -> !comparison.isGap());
-      excused.clear();
-      unwitnessed.clear();
-      disputed.clear();
-      countedFunds = null;
-      context.noteLoss(/* isRebuilt= */ false);
-    }
+  /** Whether a restored ledger needs no more answers, and has only its instructions to give up. */
+  public boolean isConfirmed() {
+    return stage == Stage.CONFIRMING && neighbours().noneMatch(this::awaits);
+  }
+
+  /** Once it {@link #isConfirmed}. */
+  public void endRestore() {
+    stage = Stage.SERVING;
+    compared.values().removeIf(comparison -> !comparison.isGap());
+    excused.clear();
+    unwitnessed.clear();
+    disputed.clear();
+    countedFunds = null;
+    context.noteLoss(/* isRebuilt= */ false);
+    followParents();
   }
 
   void endDispute(LedgerName child) {

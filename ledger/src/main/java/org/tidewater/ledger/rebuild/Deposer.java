@@ -43,7 +43,7 @@ import org.tidewater.protocol.value.Via;
 /** Chooses what a ledger tells one neighbour that is being rebuilt. */
 final class Deposer {
   /** Later than any position, so that the asker is shown it, and looks in its own journal. */
-  private static final long UNNUMBERED = Long.MAX_VALUE;
+  static final long UNNUMBERED = Long.MAX_VALUE;
 
   private final Context context;
   private final LedgerConfig config;
@@ -107,11 +107,12 @@ final class Deposer {
     return depose(
         postings,
         open,
-        new Testimony.End(sent, link.received(), link.settledThrough(), sure, false, lacksSome));
+        new Testimony.End(sent, link.received(), link.settledThrough(), sure, false, lacksSome),
+        /* isCovered= */ true);
   }
 
   Deposition postingsOnly(Postings postings) {
-    return depose(postings, new ArrayList<>(), new Testimony.End(0, 0, 0, false, false, false));
+    return depose(postings, new ArrayList<>(), new Testimony.End(0, 0, 0, false, false, false), /* isCovered= */ false);
   }
 
   private List<OpenRecord> recordsOnLink(Relay relay) {
@@ -136,7 +137,7 @@ final class Deposer {
     Set<Testimony.Item> below = new LinkedHashSet<>();
     below.addAll(awaited(workings, evidence));
     if (config.role() != Role.INSTITUTION || config.isFund() || request.rootIsLost()) {
-      addFromChildren(evidence, below, hasNoOutcomeIn(workings, evidence.recollection));
+      addFromChildren(evidence, below, hasNoOutcomeIn(workings, evidence));
     }
     return depose(
         postings,
@@ -149,7 +150,8 @@ final class Deposer {
             true,
             config.isFund()
                 ? lacksSome || !evidence.dues.isEmpty()
-                : lacksSome && request.rootIsLost()));
+                : lacksSome && request.rootIsLost()),
+        /* isCovered= */ false);
   }
 
   /** It shows an institution's parent which trades were its funds', so that is the last resort. */
@@ -181,10 +183,11 @@ final class Deposer {
   }
 
   /** The cash root would decide any other a second time, and the depository book it twice. */
-  private Predicate<Attempt> hasNoOutcomeIn(Workings oldBooks, Recollection recollection) {
-    Set<Attempt> ended = new TreeSet<>(oldBooks.endedAttempts().toList());
+  private Predicate<Attempt> hasNoOutcomeIn(Workings oldBooks, Evidence evidence) {
+    Set<Attempt> ended = new TreeSet<>(evidence.ended);
+    oldBooks.endedAttempts().forEach(ended::add);
     return attempt ->
-        recollection.isUnbooked(attempt, context.nowMillis())
+        evidence.recollection.isUnbooked(attempt, evidence.booksMillis())
             ? !ended.contains(attempt)
             : oldBooks.relays().stream()
                 .anyMatch(relay -> relay.records().lock(attempt, Direction.OUT) != null);
@@ -246,7 +249,7 @@ final class Deposer {
             Scopes.forParent(config, one.scope()));
   }
 
-  private Deposition depose(Postings postings, List<Testimony.Item> items, Testimony.End end) {
+  private Deposition depose(Postings postings, List<Testimony.Item> items, Testimony.End end, boolean isCovered) {
     items.addAll(0, preface);
     LongUnaryOperator renumbered = renumbering.of(link.neighbour());
     AccountPath omnibus = AccountPath.omnibusOf(link.neighbour());
@@ -264,9 +267,14 @@ final class Deposer {
         .unposted()
         .filter(posting -> position.applyAsLong(posting) > request.since())
         .forEach(posting -> items.add(itemOf(posting, position.applyAsLong(posting))));
+    boolean isInOrder = context.loss().epoch() == 0 && !suspense.wasEverUsed();
     return new Deposition(
         items,
         new JournalSearch(postings, position, request),
+        isCovered
+            ? new Coverage(
+                position, isInOrder ? null : new JournalSearch(postings, position, request))
+            : null,
         posting -> itemOf(posting, position.applyAsLong(posting)),
         end);
   }

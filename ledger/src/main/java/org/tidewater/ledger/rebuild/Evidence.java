@@ -132,7 +132,8 @@ final class Evidence {
     switch (item) {
       case Testimony.Posted posted when from.isChild -> takeFromChild(from, posted);
       case Testimony.Open open when from.isChild -> takeFromChild(from, open);
-      case Testimony.Posted posted when !across && posted.position() > from.request.since() -> {
+      case Testimony.Posted posted when !across && posted.position() <= from.request.since() -> {}
+      case Testimony.Posted posted when !across -> {
         Settlement settlement = posted.settlement();
         Due due = due(settlement, false);
         due.name(
@@ -146,6 +147,8 @@ final class Evidence {
       }
       case Testimony.Awaited leg when from.isChild -> await(leg, HolderCode.of(from.name()));
       case Testimony.Hearsay word when across -> hearsay.put(word.secret().hash(), word);
+      case Testimony.Decided one
+          when across && one.position() != 0 && one.position() <= from.request.since() -> {}
       case Testimony.Decided one when across -> {
         // The cash root's old books have booked those in their outbox.
         if (context.config().role() != Role.CENTRAL_BANK
@@ -197,14 +200,33 @@ final class Evidence {
     return debit;
   }
 
+  /** Makes sure of the other side of a lock that was matched here. */
+  void balance(Due due) {
+    if (due.local && due.stage == Due.Stage.NEW) {
+      Due opposite = due(due.settlement.opposite(), true);
+      opposite.name(due.other);
+      opposite.other = due.holder;
+    }
+  }
+
   Due due(Settlement settlement, boolean local) {
     return dues.computeIfAbsent(Due.Key.of(settlement, local), _ -> new Due(settlement, local));
   }
 
+  /** Whether the books have booked this posting of a child's. */
+  boolean isOld(Witness child, Testimony.Posted posted) {
+    return (posted.position() != 0 && posted.position() <= child.request.since())
+        || wasUnsent(child.name(), posted.settlement());
+  }
+
+  /** The time of the books that went back. */
+  long booksMillis() {
+    return witnesses.above().request.booksMillis();
+  }
+
   private void takeFromChild(Witness child, Testimony.Posted posted) {
     Settlement settlement = posted.settlement();
-    if ((posted.position() != 0 && posted.position() <= child.request.since())
-        || wasUnsent(child.name(), settlement)) {
+    if (isOld(child, posted)) {
       return;
     }
     int code = HolderCode.of(child.name());

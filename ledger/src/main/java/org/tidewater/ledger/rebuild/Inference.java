@@ -67,7 +67,7 @@ final class Inference {
   /** Afterwards the new dues that no parent has stated add up to nothing. */
   void run(Searches searches) {
     recallSuspense(searches);
-    List.copyOf(evidence.dues.values()).forEach(this::balance);
+    List.copyOf(evidence.dues.values()).forEach(evidence::balance);
     evidence.dues.values().stream().filter(due -> due.stage == Due.Stage.NEW).forEach(this::count);
     for (Assertion lock : evidence.asserted()) {
       Secret secret = lock.key().local() && !lock.isExpect() ? secretIfSettled(lock) : null;
@@ -184,17 +184,8 @@ final class Inference {
 
   /** The part of {@link #run} that needs nothing under any other hash. */
   void nameHoldersUnder(HashLock hash) {
-    List.copyOf(evidence.duesOf(hash)).forEach(this::balance);
+    List.copyOf(evidence.duesOf(hash)).forEach(evidence::balance);
     evidence.duesOf(hash).forEach(this::attribute);
-  }
-
-  private void balance(Due due) {
-    if (!due.local || due.stage != Due.Stage.NEW) {
-      return;
-    }
-    Due opposite = evidence.due(due.settlement.opposite(), true);
-    opposite.name(due.other);
-    opposite.other = due.holder;
   }
 
   private void count(Due due) {

@@ -179,7 +179,7 @@ final class LooseEnds {
     restarts++;
   }
 
-  private Restatement restatement() {
+  Restatement restatement() {
     return new Restatement(
         context, book, suspense, witnesses, evidence, renumbering, searches, inference());
   }

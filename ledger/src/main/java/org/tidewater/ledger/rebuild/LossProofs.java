@@ -103,7 +103,7 @@ public final class LossProofs {
    * have booked and it has not stated. A root that stops is then rebuilt together with the hub.
    */
   boolean asksParentAgain() {
-    Witness parent = witnesses.all().stream().filter(one -> !one.isChild).findFirst().orElseThrow();
+    Witness parent = witnesses.above();
     if (!context.config().role().isHub()
         || !parent.listens()
         || shownId == parent.request.id()

@@ -58,6 +58,9 @@ public final class Rebuild {
   /** Old books that serve are found out as soon as any other neighbour compares its link. */
   private static final long JUST_MENDED_MILLIS = 3_600_000;
 
+  /** How many open records take as much heap as one settlement in the evidence. */
+  private static final int RECORDS_A_DUE = 4;
+
   /**
    * A child's record that waits for a neighbour's answer or an operator's word.
    *
@@ -82,6 +85,7 @@ public final class Rebuild {
   private final Witnesses witnesses;
   private final Evidence evidence;
   private final LooseEnds looseEnds;
+  private final EarlyBooking early;
   private final Doubts doubts;
   private final Agreement agreement;
   private final LastHeard lastHeard;
@@ -92,7 +96,14 @@ public final class Rebuild {
   private long lostFromMillis;
   private long lostUntilMillis;
 
-  private boolean waitsForChildren;
+
+  /** The silent children that a hub has gone on without. */
+  private final Set<LedgerName> passedOver = new TreeSet<>();
+
+  /** Whether this rebuild has dropped the old records, and begun its epoch. */
+  private boolean hasStartedAfresh;
+
+  private record Progress(List<LedgerName> passedOver, boolean hasStartedAfresh) {}
 
   public Rebuild(
       Context context,
@@ -110,6 +121,7 @@ public final class Rebuild {
     this.evidence = new Evidence(context, witnesses);
     this.looseEnds =
         new LooseEnds(context, links, book, suspense, workings, witnesses, evidence, renumbering);
+    this.early = new EarlyBooking(suspense, witnesses, evidence);
     this.agreement = looseEnds.agreement;
     this.proofs = new LossProofs(context, links, witnesses, evidence);
     this.lastHeard = new LastHeard(context, links);
@@ -146,7 +158,7 @@ public final class Rebuild {
       case Rebuilding.Heard heard -> hear(heard);
       case Rebuilding.Recalled page -> recall(page);
       case Rebuilding.BookMore(int steps) -> bookMore(steps);
-      case Rebuilding.GoOn() -> waitsForChildren &= !context.config().role().isHub();
+      case Rebuilding.GoOn() -> goOn();
     }
     concludeIfDue();
   }
@@ -159,10 +171,15 @@ public final class Rebuild {
     recovery.beginRebuild(begin.forgotten());
     recollection().noteForgotten(lastLostCutoffMillis());
     lostUntilMillis = Math.max(begin.timeMillis(), context.nowMillis());
-    waitsForChildren = true;
+    passedOver.clear();
+    hasStartedAfresh = false;
     witnesses.askAll(lostUntilMillis, context.nowMillis());
     evidence.begin();
     agreement.begin();
+    // An institution's parent, if it were lost in turn, would see which settlements were funds'.
+    if (context.config().role() != Role.INSTITUTION) {
+      early.begin();
+    }
     workings.awaitedLegs().forEach(leg -> evidence.await(leg, HolderCode.OWN));
   }
 
@@ -207,9 +224,10 @@ public final class Rebuild {
         agreement.hear(heard.from(), total);
       } else if (item instanceof Testimony.Noticed(var notice)) {
         workings.hear(heard.from(), notice);
-      } else {
+      } else if (!(item instanceof Testimony.Through)) {
         evidence.take(witness, item);
       }
+      early.hear(witness, item);
     }
     Testimony.End end = heard.page().end();
     if (end == null || !Testimony.isWithinReach(Math.max(end.sent(), end.received()))) {
@@ -220,10 +238,7 @@ public final class Rebuild {
       return;
     }
     // A parent that was lost too may have been answered without this child.
-    boolean isLate =
-        witness.isChild
-            && mayHaveAnsweredAbove()
-            && (!waitsForChildren || recovery.isExcused(witness.name()));
+    boolean isLate = witness.isChild && mayHaveAnsweredAbove() && !waitsFor(witness);
     if (isRebuilding() && !isLate) {
       witness.end = end;
       return;
@@ -258,32 +273,71 @@ public final class Rebuild {
   }
 
   private boolean hasHeardChildren() {
-    return !waitsForChildren
-        || witnesses
-            .children()
-            .allMatch(child -> !child.isAbsent() || recovery.isExcused(child.name()));
+    return witnesses.children().noneMatch(child -> child.isAbsent() && waitsFor(child));
+  }
+
+  private boolean waitsFor(Witness child) {
+    return !passedOver.contains(child.name())
+        && !recovery.isExcused(child.name());
+  }
+
+  private Stream<Witness> silentChildren() {
+    return witnesses
+        .children()
+        .filter(child -> child.isAbsent() && waitsFor(child) && !early.isPaused(child));
   }
 
   /** Whether only a custodian's or a bank's patience keeps it waiting for a child. */
   public boolean mayGoOn() {
-    return isRebuilding() && context.config().role().isHub() && !hasHeardChildren();
+    return isRebuilding() && context.config().role().isHub() && silentChildren().findAny().isPresent();
+  }
+
+  private void goOn() {
+    if (mayGoOn()) {
+      silentChildren().map(Witness::name).toList().forEach(passedOver::add);
+    }
   }
 
   public void concludeIfDue() {
-    if (!isRebuilding()
-        || isBooking()
-        || !hasHeardChildren()
+    if (!isRebuilding() || isBooking()) {
+      return;
+    }
+    if (!hasHeardChildren()
         || recollection().isAwaited()
         || witnesses.all().stream().anyMatch(one -> !one.isChild && one.isAbsent())
         || proofs.asksParentAgain()) {
+      bookEarly();
       return;
     }
+    early.end();
     links.all().forEach(link -> link.become(Link.State.SHUT));
-    workings.endedAttempts().forEach(evidence.ended::add);
-    workings.startAfresh(lostFromMillis, lostUntilMillis);
-    spendCutoffs();
+    startAfresh();
+    workings.hasHeardEnough();
     looseEnds.beginBooking();
     endIfBooked();
+  }
+
+  private void bookEarly() {
+    Restatement books = looseEnds.restatement();
+    // What is kept for a silent child must not fill the heap, unless an operator takes that risk.
+    boolean isFull = evidence.dues.size() > context.memory().mostExpects() / RECORDS_A_DUE;
+    early.run(
+        child ->
+            (waitsFor(child) || (isFull && !recovery.isExcused(child.name())))
+                && requestTo(child.name()) != null,
+        (due, child) -> {
+          startAfresh();
+          return books.tryToBook(due, child);
+        });
+  }
+
+  private void startAfresh() {
+    if (!hasStartedAfresh) {
+      hasStartedAfresh = true;
+      workings.endedAttempts().forEach(evidence.ended::add);
+      workings.startAfresh(lostFromMillis, lostUntilMillis);
+      spendCutoffs();
+    }
   }
 
   /**
@@ -291,6 +345,11 @@ public final class Rebuild {
    */
   public boolean isBooking() {
     return looseEnds.booking.isUnderWay();
+  }
+
+  /** The same, or a restore has more instructions to give up than one entry may visit. */
+  public boolean needsSteps() {
+    return isBooking() || recovery.isConfirmed();
   }
 
   private void bookMore(int steps) {
@@ -381,12 +440,15 @@ public final class Rebuild {
     Witness witness = witnesses.find(link.neighbour());
     if (isRebuilding() && witness != null) {
       link.noteCutBy(request.id());
+      // It will say no more until it has been answered, which is after all children have spoken.
+      early.end();
       if (!context.config().role().isRoot()
           && (request.rootIsLost() || context.config().isFund())) {
-        waitsForChildren |=
-            request.rootIsLost()
-                && context.config().role().isHub()
-                && witnesses.noteThatRootIsLost();
+        if (request.rootIsLost()
+            && context.config().role().isHub()
+            && witnesses.noteThatRootIsLost()) {
+          passedOver.clear();
+        }
         looseEnds.toldOfLack.add(link.neighbour());
       } else if (context.config().role() == Role.DEPOSITORY) {
         looseEnds.toldOfLack.add(link.neighbour());
@@ -488,13 +550,16 @@ public final class Rebuild {
     return witness != null && witness.isAbsent();
   }
 
+  /** Whether the next page is wanted of it now. */
+  public boolean isAsked(LedgerName neighbour) {
+    Witness one = witnesses.find(neighbour);
+    return one != null && one.isAbsent() && one.unsettledEnd == null && !early.isPaused(one);
+  }
+
   public List<LedgerName> absent() {
     return lostUntilMillis == 0
         ? List.of()
-        : witnesses.all().stream()
-            .filter(one -> one.isAbsent() && one.unsettledEnd == null)
-            .map(Witness::name)
-            .toList();
+        : witnesses.all().stream().map(Witness::name).filter(this::isAsked).toList();
   }
 
   /** Those, and the children that lack an answer from further down. */
@@ -601,6 +666,16 @@ public final class Rebuild {
         Section.flat("rebuild", this::write, this::restore),
         recollection().section(),
         recollection().forgottenSection(),
+        early.section(),
+        Section.ofRecord(
+            "rebuild-progress",
+            Progress.class,
+            () -> new Progress(List.copyOf(passedOver), hasStartedAfresh),
+            stored -> {
+              passedOver.clear();
+              passedOver.addAll(stored.passedOver());
+              hasStartedAfresh = stored.hasStartedAfresh();
+            }),
         looseEnds.booking.section(),
         lastHeard.section(),
         proofs.section(),
@@ -609,7 +684,7 @@ public final class Rebuild {
 
   private void write(ByteWriter out) {
     witnesses.write(
-        out.writeLong(lostFromMillis).writeLong(lostUntilMillis).writeBoolean(waitsForChildren));
+        out.writeLong(lostFromMillis).writeLong(lostUntilMillis).writeBoolean(passedOver.isEmpty()));
     evidence.write(out);
     renumbering.write(out);
     looseEnds.searches.write(out);
@@ -619,8 +694,10 @@ public final class Rebuild {
   private void restore(ByteReader in) {
     lostFromMillis = in.readLong();
     lostUntilMillis = in.readLong();
-    waitsForChildren = in.readBoolean();
+    boolean waitsForAll = in.readBoolean();
     witnesses.restore(in);
+    // A later section names them, except in the books of 0.5.0, which passed over all at once.
+    witnesses.children().filter(_ -> !waitsForAll).forEach(child -> passedOver.add(child.name()));
     evidence.restore(in);
     renumbering.restore(in);
     looseEnds.searches.restore(in);

@@ -35,10 +35,9 @@ public final class Recollection {
   }
 
   void ask(Attempt attempt, long booksMillis) {
-    if (!isTooLate(attempt, booksMillis)
-        && !booked.contains(attempt)
-        && !unbooked.contains(attempt)) {
-      asked.add(attempt);
+    if (!booked.contains(attempt) && !unbooked.contains(attempt)) {
+      // That it is too late is kept, since this rebuild may yet forget later ones.
+      (isTooLate(attempt, booksMillis) ? unbooked : asked).add(attempt);
     }
   }
 

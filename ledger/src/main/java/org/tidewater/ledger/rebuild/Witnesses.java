@@ -119,7 +119,10 @@ final class Witnesses {
                   config.role().isRoot())
               : new Testimony.Request(
                   id,
-                  sendsOutcomes ? link.settledThrough() : link.acknowledged(),
+                  // A rebuild that was cut short may have booked more than the link shows.
+                  Math.max(
+                      old == null ? 0 : old.request.since(),
+                      sendsOutcomes ? link.settledThrough() : link.acknowledged()),
                   booksMillis,
                   link.sent(),
                   link.acknowledged(),
@@ -171,6 +174,11 @@ final class Witnesses {
 
   Collection<Witness> all() {
     return byName.values();
+  }
+
+  /** A hub's parent, or the other root. An institution has two, and this is either. */
+  Witness above() {
+    return all().stream().filter(witness -> !witness.isChild).findFirst().orElseThrow();
   }
 
   Stream<Witness> children() {

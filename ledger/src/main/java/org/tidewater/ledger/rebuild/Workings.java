@@ -28,6 +28,9 @@ public interface Workings {
   /** All that was on its way over this link has been dropped. */
   void cut(Link link);
 
+  /** No more testimony is taken until the books serve. Some settlements may be booked already. */
+  void hasHeardEnough();
+
   /** The corporate actions that it can show a neighbour. */
   List<Testimony.Item> noticesFor(Link asker, boolean rootIsLost);
 

@@ -22,6 +22,7 @@ import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.Sweep;
 import org.tidewater.ledger.instruction.Driver;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.InstructionTable;
@@ -48,11 +49,12 @@ public final class LostWork implements OldWork {
   /**
    * What the next command is to end first, since the books' clock stands still until then.
    *
-   * @param parties the numbers of some, if not all are to end
+   * @param parties the numbers of some, if not all are to end. Only an upgrade from a quarantine
+   *     leaves instructions to end
    * @param askedUntilMillis whatever was asked by then and waits for approval is to end
    */
-  private record Owed(boolean endsAll, List<Long> parties, long askedUntilMillis) {
-    static final Owed NOTHING = new Owed(false, List.of(), 0);
+  private record Owed(boolean endsAll, List<Long> parties, long askedUntilMillis, boolean isMarked) {
+    static final Owed NOTHING = new Owed(false, List.of(), 0, false);
   }
 
   private final Context context;
@@ -68,6 +70,7 @@ public final class LostWork implements OldWork {
   private final Oversight oversight;
   private final Traces traces;
   private final Driver driver;
+  private final Sweep marking;
 
   /** The numbers of those that have no outcome yet. It follows from their rows. */
   private final NavigableSet<Long> open = new TreeSet<>();
@@ -90,7 +93,8 @@ public final class LostWork implements OldWork {
       Partials partials,
       Oversight oversight,
       Traces traces,
-      Driver driver) {
+      Driver driver,
+      Sweep marking) {
     this.context = context;
     this.book = book;
     this.archive = archive;
@@ -104,10 +108,29 @@ public final class LostWork implements OldWork {
     this.oversight = oversight;
     this.traces = traces;
     this.driver = driver;
+    this.marking = marking;
   }
 
   void noteLoss() {
-    owed = new Owed(true, List.of(), Long.MAX_VALUE);
+    owed = new Owed(false, List.of(), Long.MAX_VALUE, true);
+    marking.start();
+  }
+
+  /** Gives up some more of a restored ledger's instructions. True once none is left. */
+  public boolean markMore(int rows) {
+    marking.step(
+        rows,
+        slot -> {
+          if (isToEnd(table.at(slot))) {
+            endSoon(table.at(slot));
+          }
+        });
+    return !marking.isUnderWay();
+  }
+
+  private void endSoon(InstructionRow row) {
+    giveUp(row, /* tellsCounterparty= */ true);
+    timers.set(row, context.nowMillis());
   }
 
   /** Whether {@link #endWhatIsOwed} has anything to do. */
@@ -121,10 +144,9 @@ public final class LostWork implements OldWork {
       return;
     }
     Set<Long> named = Set.copyOf(owed.parties());
-    for (InstructionRow row : table.oldestFirst()) {
+    for (InstructionRow row : owed.isMarked() ? List.<InstructionRow>of() : table.oldestFirst()) {
       if (isToEnd(row) && (owed.endsAll() || named.contains(row.number()) || hasLegsHere(row))) {
-        giveUp(row, /* tellsCounterparty= */ true);
-        timers.set(row, context.nowMillis());
+        endSoon(row);
       }
     }
     for (Command.Instruct move : oversight.proposals().dropAll(owed.askedUntilMillis())) {
@@ -165,6 +187,7 @@ public final class LostWork implements OldWork {
 
   /** A rebuild has dropped every record, and will begin anew with each counterparty. */
   public void forgetRecords() {
+    marking.stop();
     List<InstructionRow> rows = table.oldestFirst();
     rows.stream()
         .filter(LostWork::isToEnd)

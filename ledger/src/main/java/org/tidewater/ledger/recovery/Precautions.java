@@ -36,7 +36,7 @@ public final class Precautions {
     this.lostWork = lostWork;
   }
 
-  /** In the very command that lets the books serve again. */
+  /** Before the books serve again. */
   public void take(Loss loss) {
     context.beginEpoch(loss);
     lostWork.noteLoss();

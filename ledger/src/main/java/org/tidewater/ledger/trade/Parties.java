@@ -229,7 +229,7 @@ public final class Parties {
     lostWork =
         new LostWork(
             context, book, archive, rebuild, table, timers, attempts, days, naming, partials,
-            oversight, traces, driver);
+            oversight, traces, driver, sweeps.newSweep());
     precautions = new Precautions(context, archive, credentials, allocator, partials, lostWork);
     arrivals =
         new Arrivals(

@@ -35,7 +35,9 @@ public final class Hearing {
   private static final long NEVER = Long.MAX_VALUE;
 
   private static final class Place {
-    final long id;
+    /** As it was first asked. The books may have moved on since. */
+    final Testimony.Request request;
+
     long edition = Editions.NONE_YET;
     int page;
     long askAtMillis;
@@ -45,8 +47,8 @@ public final class Hearing {
 
     boolean isTooLate;
 
-    Place(long id) {
-      this.id = id;
+    Place(Testimony.Request request) {
+      this.request = request;
     }
   }
 
@@ -106,6 +108,11 @@ public final class Hearing {
         || answer.page() != (answer.edition() == place.edition ? place.page : 0)) {
       return;
     }
+    if (answer.edition() != place.edition && !request.equals(place.request)) {
+      // The witness starts again, and need not repeat what has been booked.
+      places.put(neighbour, new Place(request));
+      return;
+    }
     Testimony testimony = answer.testimony();
     if (testimony == null && !place.isTooLate) {
       observer.warn(
@@ -132,7 +139,7 @@ public final class Hearing {
       proposer.propose(new Protecting.Closed());
       proposer.propose(new Rebuilding.Begin(agreed.getAsLong(), uplink.admitted()));
     }
-    if (rebuild.isBooking()) {
+    if (rebuild.needsSteps()) {
       bookMore();
       return NEVER;
     }
@@ -168,7 +175,7 @@ public final class Hearing {
     Place place =
         places.compute(
             neighbour,
-            (_, old) -> old != null && old.id == request.id() ? old : new Place(request.id()));
+            (_, old) -> old != null && old.request.id() == request.id() ? old : new Place(request));
     if (place.loggedIndex > member.appliedIndex()) {
       return NEVER;
     }
@@ -182,7 +189,7 @@ public final class Hearing {
             .to(neighbour)
             .broadcast(new LinkFrame.Testified(Testimony.Request.CHALLENGE, 0, 0, shown));
       }
-      links.to(neighbour).broadcast(new LinkFrame.Testify(request, place.edition, place.page));
+      links.to(neighbour).broadcast(new LinkFrame.Testify(place.request, place.edition, place.page));
     }
     return place.askAtMillis;
   }

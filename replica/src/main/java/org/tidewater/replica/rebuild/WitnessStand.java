@@ -59,7 +59,7 @@ public final class WitnessStand {
 
     boolean canAnswer(LinkFrame.Testify asked) {
       return asked.request().equals(question.request())
-          && Editions.readsLevelTwo(asked.edition()) == Editions.readsLevelTwo(edition)
+          && Editions.levelOf(asked.edition()) == Editions.levelOf(edition)
           && (pageFor(asked) == nextPage() || pageFor(asked) == nextPage() - 1);
     }
   }
@@ -139,7 +139,7 @@ public final class WitnessStand {
                   + " is being rebuilt, and asks what has passed between them");
       return;
     }
-    if (!Editions.readsLevelTwo(session.edition)
+    if (Editions.levelOf(session.edition) == Dialect.FIRST_LEVEL
         && ledger.links().get(asker).state() == Link.State.CUT
         && ledger.levels().with(asker) > Dialect.FIRST_LEVEL) {
       session.index = proposer.propose(new Command.Levelling.WentBack(asker));
@@ -148,6 +148,9 @@ public final class WitnessStand {
     if (session.deposition == null) {
       session.deposition = ledger.rebuild().answer(asker, request, ledger::postings);
       session.index = member.appliedIndex();
+      if (session.deposition != null && request.id() != Testimony.Request.CHALLENGE) {
+        session.deposition.startSmall();
+      }
     }
     Deposition deposition = session.deposition;
     if (deposition == null) {

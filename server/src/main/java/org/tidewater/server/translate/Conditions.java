@@ -122,7 +122,7 @@ public final class Conditions {
   private static Condition.@Nullable Gap gap(LedgerReader ledger, LedgerName neighbour) {
     Recovery recovery = ledger.recovery();
     if (recovery.stage() == Recovery.Stage.REBUILDING) {
-      return ledger.rebuild().isAbsent(neighbour) ? null : Condition.Gap.NONE;
+      return ledger.rebuild().isAsked(neighbour) ? null : Condition.Gap.NONE;
     }
     Command.Compared compared = recovery.comparison(neighbour);
     if (compared != null && !recovery.awaits(neighbour)) {
