@@ -167,9 +167,12 @@ public final class Outage {
             Kind.PARENT,
             "%s has restarted, and waits to hear from: %s. Mend that link."
                 .formatted(ledger, String.join(", ", now.unheard())))
-        .say("If it has lost its own books, and these disks may be old, rebuild this one too" + funds(now))
+        .say(
+            "If it has lost its own books, and these disks may be old, rebuild this one too"
+                + funds(now))
         .run(rebuild(now))
-        .say("If it is lost or will not return, and these are the very disks that the replicas last wrote to:")
+        .say(
+            "If it is lost or will not return, and these are the very disks that the replicas last wrote to:")
         .run(lines.at("vouch", "--replica " + leader, "--disk-is-current"));
   }
 

@@ -112,7 +112,11 @@ final class Deposer {
   }
 
   Deposition postingsOnly(Postings postings) {
-    return depose(postings, new ArrayList<>(), new Testimony.End(0, 0, 0, false, false, false), /* isCovered= */ false);
+    return depose(
+        postings,
+        new ArrayList<>(),
+        new Testimony.End(0, 0, 0, false, false, false),
+        /* isCovered= */ false);
   }
 
   private List<OpenRecord> recordsOnLink(Relay relay) {
@@ -249,7 +253,8 @@ final class Deposer {
             Scopes.forParent(config, one.scope()));
   }
 
-  private Deposition depose(Postings postings, List<Testimony.Item> items, Testimony.End end, boolean isCovered) {
+  private Deposition depose(
+      Postings postings, List<Testimony.Item> items, Testimony.End end, boolean isCovered) {
     items.addAll(0, preface);
     LongUnaryOperator renumbered = renumbering.of(link.neighbour());
     AccountPath omnibus = AccountPath.omnibusOf(link.neighbour());

@@ -18,11 +18,11 @@ import org.tidewater.ledger.rebuild.Witnesses.Witness;
 import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.suspense.Suspense;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Books a child's settlement as soon as both links have shown it, and forgets it. The books then
@@ -132,7 +132,10 @@ final class EarlyBooking {
       paused.add(above.name());
     }
     if (waitsForChild || above.isAbsent()) {
-      witnesses.children().filter(one -> nextOf(one) != null).forEach(one -> paused.add(one.name()));
+      witnesses
+          .children()
+          .filter(one -> nextOf(one) != null)
+          .forEach(one -> paused.add(one.name()));
     }
   }
 
@@ -213,7 +216,8 @@ final class EarlyBooking {
     }
     Collection<Due> dues = evidence.duesOf(hash);
     if (dues.size() == 2
-        && dues.stream().allMatch(one -> one.stage == Due.Stage.BOOKED && !one.isOfAnEarlierRebuild())
+        && dues.stream()
+            .allMatch(one -> one.stage == Due.Stage.BOOKED && !one.isOfAnEarlierRebuild())
         && !evidence.saysMoreOf(hash)) {
       dues.clear();
       evidence.recollection.noteForgotten(key.cutoffMillis());
@@ -225,7 +229,7 @@ final class EarlyBooking {
   }
 
   private void write(ByteWriter out) {
-    out.writeBoolean(isOn)        .writeList(paused, LedgerName::write);
+    out.writeBoolean(isOn).writeList(paused, LedgerName::write);
     out.writeInt(through.size());
     through.forEach((name, position) -> name.write(out.writeLong(position)));
     out.writeInt(shown.size());

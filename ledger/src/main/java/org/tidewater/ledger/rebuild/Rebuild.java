@@ -96,7 +96,6 @@ public final class Rebuild {
   private long lostFromMillis;
   private long lostUntilMillis;
 
-
   /** The silent children that a hub has gone on without. */
   private final Set<LedgerName> passedOver = new TreeSet<>();
 
@@ -277,8 +276,7 @@ public final class Rebuild {
   }
 
   private boolean waitsFor(Witness child) {
-    return !passedOver.contains(child.name())
-        && !recovery.isExcused(child.name());
+    return !passedOver.contains(child.name()) && !recovery.isExcused(child.name());
   }
 
   private Stream<Witness> silentChildren() {
@@ -289,7 +287,9 @@ public final class Rebuild {
 
   /** Whether only a custodian's or a bank's patience keeps it waiting for a child. */
   public boolean mayGoOn() {
-    return isRebuilding() && context.config().role().isHub() && silentChildren().findAny().isPresent();
+    return isRebuilding()
+        && context.config().role().isHub()
+        && silentChildren().findAny().isPresent();
   }
 
   private void goOn() {
@@ -684,7 +684,9 @@ public final class Rebuild {
 
   private void write(ByteWriter out) {
     witnesses.write(
-        out.writeLong(lostFromMillis).writeLong(lostUntilMillis).writeBoolean(passedOver.isEmpty()));
+        out.writeLong(lostFromMillis)
+            .writeLong(lostUntilMillis)
+            .writeBoolean(passedOver.isEmpty()));
     evidence.write(out);
     renumbering.write(out);
     looseEnds.searches.write(out);

@@ -53,7 +53,8 @@ public final class LostWork implements OldWork {
    *     leaves instructions to end
    * @param askedUntilMillis whatever was asked by then and waits for approval is to end
    */
-  private record Owed(boolean endsAll, List<Long> parties, long askedUntilMillis, boolean isMarked) {
+  private record Owed(
+      boolean endsAll, List<Long> parties, long askedUntilMillis, boolean isMarked) {
     static final Owed NOTHING = new Owed(false, List.of(), 0, false);
   }
 

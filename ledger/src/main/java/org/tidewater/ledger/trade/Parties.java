@@ -228,8 +228,20 @@ public final class Parties {
         new Traces(context, archive, table, naming, rebuild.suspense(), rebuild.searches());
     lostWork =
         new LostWork(
-            context, book, archive, rebuild, table, timers, attempts, days, naming, partials,
-            oversight, traces, driver, sweeps.newSweep());
+            context,
+            book,
+            archive,
+            rebuild,
+            table,
+            timers,
+            attempts,
+            days,
+            naming,
+            partials,
+            oversight,
+            traces,
+            driver,
+            sweeps.newSweep());
     precautions = new Precautions(context, archive, credentials, allocator, partials, lostWork);
     arrivals =
         new Arrivals(

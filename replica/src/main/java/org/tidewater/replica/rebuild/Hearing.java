@@ -189,7 +189,9 @@ public final class Hearing {
             .to(neighbour)
             .broadcast(new LinkFrame.Testified(Testimony.Request.CHALLENGE, 0, 0, shown));
       }
-      links.to(neighbour).broadcast(new LinkFrame.Testify(place.request, place.edition, place.page));
+      links
+          .to(neighbour)
+          .broadcast(new LinkFrame.Testify(place.request, place.edition, place.page));
     }
     return place.askAtMillis;
   }
