@@ -354,6 +354,19 @@ class MachinePlacementTest {
   }
 
   @Test
+  void onlyABusyProcessWithTwoCoresOfItsOwnHandsWorkToOtherThreads() {
+    List<ProcessPlan> all = machines(FLEET).place().processes();
+    ProcessPlan process = all.getFirst();
+    JvmOptions alone = new JvmOptions(machine(0, 2), List.of(process), _ -> 1);
+    JvmOptions shared = new JvmOptions(machine(0, 2), all.subList(0, 2), _ -> 1);
+    String spareCores = "-Dtidewater.spare-cores=true";
+
+    assertThat(alone.unpacked(process, 5_000)).contains(spareCores);
+    assertThat(alone.unpacked(process, 5)).doesNotContain(spareCores);
+    assertThat(shared.unpacked(process, 5_000)).doesNotContain(spareCores);
+  }
+
+  @Test
   void aPackedHeapDoesNotGrowJustBecauseItsPausesAreLong() {
     ProcessPlan process = machines(FLEET).place().processes().getFirst();
 

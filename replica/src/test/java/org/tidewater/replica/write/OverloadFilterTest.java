@@ -1,5 +1,7 @@
 package org.tidewater.replica.write;
 
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.replica.log.Requests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -42,7 +44,30 @@ class OverloadFilterTest {
     assertThat(answers).containsExactly(new Answer.Ok<>(List.of(PUT_OFF, PUT_OFF, PUT_OFF)));
   }
 
+  @Test
+  void whatWasEncodedAheadIsLoggedAsIfOnlyTheOthersHadBeenSent() {
+    List<Command.Open> unequal =
+        Stream.of("a", "bbbb", "cc", "ddddd", "eee").map(AccountPath::new).map(Command.Open::new).toList();
+
+    submit(Requests.encodeAhead(unequal), 0, 3);
+    submit(logged.getFirst(), 1);
+
+    assertThat(bytes(logged.get(0)))
+        .isEqualTo(bytes(List.of(unequal.get(1), unequal.get(2), unequal.get(4))));
+    assertThat(bytes(logged.get(1))).isEqualTo(bytes(List.of(unequal.get(1), unequal.get(4))));
+  }
+
+  private static byte[] bytes(List<? extends Command.Request> requests) {
+    ByteWriter out = new ByteWriter();
+    Requests.of(requests).write(out);
+    return out.toArray();
+  }
+
   private void submit(int... places) {
+    submit(requests, places);
+  }
+
+  private void submit(List<? extends Command.Request> requests, int... places) {
     BitSet putOff = new BitSet();
     IntStream.of(places).forEach(putOff::set);
     OverloadFilter.split(
