@@ -1,5 +1,10 @@
 package org.tidewater.simulator.oracle;
 
+import static java.util.Objects.requireNonNull;
+import org.tidewater.protocol.value.ActionId;
+import org.tidewater.protocol.value.ActionTerms;
+import org.tidewater.protocol.value.Vouchers;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +36,7 @@ final class Omnibuses {
   private final Map<Held, Leg> locks = new HashMap<>();
   private final Map<Account, NavigableMap<Long, Long>> balances = new HashMap<>();
   private final Set<Asset> assets = new TreeSet<>();
+  private final Map<ActionId, ActionTerms> actions = new HashMap<>();
 
   Omnibuses(Trust trust) {
     this.trust = trust;
@@ -71,6 +77,8 @@ final class Omnibuses {
       case Message.Refunded m ->
           require(locks.remove(new Held(sent.to(), m.tree(), m.attempt(), m.direction())), sent);
       case Message.Settled m -> book(sent, m);
+      case Message.Notice m -> actions.put(m.terms().id(), m.terms());
+      case Message.Proceeds m when m.secret().equals(Message.Proceeds.IN_VOUCHERS) -> credit(sent, m);
       default -> {} // The rest move no value.
     }
   }
@@ -88,6 +96,14 @@ final class Omnibuses {
     }
     assets.add(leg.asset());
     history(sent.to(), leg.asset()).put(sent.position(), balance);
+  }
+
+  private void credit(Sent sent, Message.Proceeds proceeds) {
+    ActionTerms terms = requireNonNull(actions.get(proceeds.action()));
+    Asset voucher = Vouchers.of(terms.currency());
+    long earned = proceeds.position().units() * terms.numerator() / terms.denominator();
+    assets.add(voucher);
+    history(sent.to(), voucher).put(sent.position(), balance(sent.to(), voucher, sent.position()) + earned);
   }
 
   private NavigableMap<Long, Long> history(LedgerName child, Asset asset) {

@@ -1,5 +1,7 @@
 package org.tidewater.simulator.oracle;
 
+import java.util.function.Predicate;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -73,6 +75,7 @@ public final class RebuildJudge {
   private final Map<Paper, Long> neverSettle = new LinkedHashMap<>();
 
   private final LostReadsJudge reads;
+  private Predicate<Asset> isLeftOut = _ -> false;
 
   /** What a party that lost nothing had settled, though the ledger that decided it was lost. */
   private final List<Runnable> survived = new ArrayList<>();
@@ -114,6 +117,11 @@ public final class RebuildJudge {
         reads.forget(hash);
       }
     }
+  }
+
+  /** Another judge accounts for the balances in these. */
+  public void leaveOut(Predicate<Asset> assets) {
+    isLeftOut = assets;
   }
 
   /** Every ledger has now been heard. */
@@ -213,6 +221,7 @@ public final class RebuildJudge {
     Map<Pocket, Long> expected = balancesAfter(papers);
     cluster.topology().names().forEach(ledger -> subtractBalances(ledger, expected));
     expected.values().removeIf(units -> units == 0);
+    expected.keySet().removeIf(pocket -> isLeftOut.test(pocket.asset()));
     if (!expected.isEmpty()) {
       throw Promise.CONSERVATION.broken("after a rebuild, these lack so much: " + expected);
     }
@@ -275,7 +284,7 @@ public final class RebuildJudge {
     return prices;
   }
 
-  private void post(Paper paper, @Nullable Long price, BiConsumer<Pocket, Long> books) {
+  void post(Paper paper, @Nullable Long price, BiConsumer<Pocket, Long> books) {
     LedgerName ledger = paper.ledger();
     switch (paper.request().order()) {
       case Order.Issue(AccountPath to, Leg leg) ->

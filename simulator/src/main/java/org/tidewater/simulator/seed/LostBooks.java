@@ -1,5 +1,10 @@
 package org.tidewater.simulator.seed;
 
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.simulator.oracle.DividendJudge;
+import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -63,6 +68,9 @@ public final class LostBooks {
   private final RebuildJudge judge;
   private final LostReadsJudge reads;
 
+  /** Null unless the loss falls among dividends. */
+  private final @Nullable Registrars registrars;
+
   /** Those that earlier losses were restored from. */
   private final Map<LedgerName, byte[]> backups = new LinkedHashMap<>();
 
@@ -78,9 +86,19 @@ public final class LostBooks {
   private boolean isOver;
 
   public LostBooks(Dice dice) {
+    this(dice, false);
+  }
+
+  /** One loss, back to backups from anywhere between an announcement and the last payout. */
+  static LostBooks acrossDividends(Dice dice) {
+    return new LostBooks(dice, true);
+  }
+
+  private LostBooks(Dice dice, boolean paysDividends) {
     this.dice = dice;
     again = dice.fork("again");
-    Layout layout = RandomNetworks.drawUnpacked(dice.fork("shape")).bookmarked();
+    Dice shape = dice.fork("shape");
+    Layout layout = (paysDividends ? RandomNetworks.drawWithPayingLedger(shape) : RandomNetworks.drawUnpacked(shape)).bookmarked();
     simulation = new Simulation(dice.nextBoolean() ? layout.kept(false) : layout, dice.nextLong());
     simulation.clients().stopFollowing();
     simulation.oracle().transcript().stop();
@@ -93,6 +111,7 @@ public final class LostBooks {
     oldRequests = new OldRequests(simulation, trail, dice.fork("old requests"));
     claims = new Claims(simulation, trail, judge, dice.fork("claims"));
     operators = new NightShift(simulation, trail, dice.fork("operators").percent(30));
+    registrars = paysDividends ? new Registrars(simulation, trail, judge, dice.fork("registrars")) : null;
   }
 
   public Simulation simulation() {
@@ -102,10 +121,17 @@ public final class LostBooks {
   public void run() {
     simulation.boot();
     deals.fund();
+    if (registrars != null) {
+      registrars.fund(deals);
+      operators.expect(Alarm.PAYOUT_HELD);
+    }
     deals.drawControls(dice.fork("controls"));
     keepReading();
     oldRequests.sendLateCopies();
-    for (int rounds = dice.percent(25) || again.percent(Draw.SECOND_LOSS, 15) ? 2 : 1;
+    if (registrars != null) {
+      leadUpToTheLoss(registrars.schedule(), dice.fork("lead-up"));
+    }
+    for (int rounds = registrars == null && (dice.percent(25) || again.percent(Draw.SECOND_LOSS, 15)) ? 2 : 1;
         rounds > 0;
         rounds--) {
       for (int left = dice.between(30, 150); left > 0; left--) {
@@ -122,16 +148,39 @@ public final class LostBooks {
       simulation.oracle().audit();
       followTheRunbook();
     }
-    operators.demandEmptySuspense(entry -> entry.owner() != null);
+    // A ledger places its own proceeds, which may have to wait for a payout above.
+    operators.demandEmptySuspense(entry -> entry.owner() != null || DividendJudge.concerns(entry.settlement().leg().asset()));
     makeGoodLostCredits();
     heldTrades.seeOut();
     oldRequests.sendAllAgain();
     oldRequests.stop();
     isOver = true;
     awaitOutcomes(_ -> false);
+    if (registrars != null) {
+      registrars.seeOut();
+    }
     operators.demandEmptySuspense(_ -> false);
     simulation.heal();
     judgeTheEnd();
+  }
+
+  /** Most ledgers are backed up at some moment on the way to the loss, which is often late. */
+  private void leadUpToTheLoss(long paymentMillis, Dice lots) {
+    int spanMillis = (int) (lots.percent(70) ? paymentMillis + lots.between(-3_000, 4_000) : lots.nextLong(1, paymentMillis));
+    long startMillis = simulation.world().timeline().wallMillis();
+    for (int left = lots.between(20, 80); left > 0; left--) {
+      simulation.after(lots.nextInt(spanMillis), deals::dealOnce);
+    }
+    Map<Long, LedgerName> moments = new TreeMap<>();
+    cluster.topology().names().stream()
+        .filter(_ -> lots.percent(70))
+        .forEach(ledger -> moments.put(lots.nextBoolean() ? lots.nextLong(spanMillis) : lots.nextLong(1 + spanMillis / 8), ledger));
+    moments.forEach(
+        (millis, ledger) -> {
+          simulation.runFor(Math.max(0, startMillis + millis - simulation.world().timeline().wallMillis()));
+          backups.put(ledger, simulation.backUp(ledger));
+        });
+    simulation.runFor(Math.max(0, startMillis + spanMillis - simulation.world().timeline().wallMillis()));
   }
 
   private void followTheRunbook() {
@@ -220,6 +269,9 @@ public final class LostBooks {
     }
     heldTrades.demandEachSettledOnce();
     judge.judge(trail.papers());
+    if (registrars != null) {
+      registrars.judge();
+    }
     simulation.oracle().judge(List.of());
   }
 

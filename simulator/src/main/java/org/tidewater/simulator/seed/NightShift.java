@@ -61,12 +61,18 @@ final class NightShift {
   private final boolean handsLegsDown;
 
   private final Map<LedgerName, Integer> waitedMillis = new HashMap<>();
+  private final Set<Alarm> expected = EnumSet.copyOf(EXPECTED);
 
   NightShift(Simulation simulation, PaperTrail clients, boolean handsLegsDown) {
     this.handsLegsDown = handsLegsDown;
     this.simulation = simulation;
     this.cluster = simulation.cluster();
     this.clients = clients;
+  }
+
+  /** For a stage that sees to this alarm itself. */
+  void expect(Alarm alarm) {
+    expected.add(alarm);
   }
 
   void workFor(long millis) {
@@ -278,7 +284,7 @@ final class NightShift {
   private void reopen(LedgerName ledger) {
     LedgerReader books = cluster.books(ledger);
     Set<Alarm> alarms = books.health(books.nowMillis()).alarms().keySet();
-    if (!EXPECTED.containsAll(alarms)) {
+    if (!expected.containsAll(alarms)) {
       throw Promise.CONSERVATION.broken("after a disaster, " + ledger + " raised " + alarms);
     }
     clients.operate(ledger, new Command.ClearAlarms(books.alarmRevision()));

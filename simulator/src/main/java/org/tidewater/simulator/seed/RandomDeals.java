@@ -41,7 +41,7 @@ import org.tidewater.simulator.world.Draw;
 /** The work that a disaster strikes: trades, transfers and moves, with holds and cancels. */
 final class RandomDeals {
   /** So little of it is in issue that sales wait for purchases. */
-  private static final Asset SCARCE = Asset.of("US5949181045");
+  static final Asset SCARCE = Asset.of("US5949181045");
 
   private static final long AMPLE_UNITS = 1_000_000;
 

@@ -45,6 +45,15 @@ final class RandomNetworks {
     return Layout.of(shapes.sketch).with(shapes.tuning());
   }
 
+  /** The same, with one more institution just under the depository. */
+  static Layout drawWithPayingLedger(Dice dice) {
+    RandomNetworks shapes = new RandomNetworks(dice);
+    shapes.drawTrees();
+    shapes.sketch.institution(
+        Registrars.PAYER.value(), TopologyBuilder.DEPOSITORY, shapes.parent(shapes.banks, Ladder.MAX_ROUTE - 1));
+    return Layout.of(shapes.sketch).with(shapes.tuning());
+  }
+
   /** So small that ledgers shed load all the time. */
   static Limits tightLimits(Dice dice) {
     Limits usual = Limits.DEFAULT;

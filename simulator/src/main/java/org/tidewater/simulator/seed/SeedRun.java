@@ -117,6 +117,16 @@ public final class SeedRun {
       BackOffice office = new BackOffice(pools);
       counts = counts.plus(runApart(office.simulation(), "back office", office::run));
     }
+    Dice holders = dice.fork("dividends");
+    if (aim.plays(Stage.DIVIDENDS, holders.percent(15))) {
+      Dividends paid = new Dividends(holders);
+      counts = counts.plus(runApart(paid.simulation(), "dividends", paid::run));
+    }
+    Dice unlucky = dice.fork("lost dividends");
+    if (aim.plays(Stage.LOST_DIVIDENDS, unlucky.percent(15))) {
+      LostBooks lost = LostBooks.acrossDividends(unlucky);
+      counts = counts.plus(runApart(lost.simulation(), "lost dividends", lost::run));
+    }
     Dice lateness = dice.fork("late copies");
     return aim.plays(Stage.LATE_COPIES, lateness.percent(40))
         ? counts.plus(sendLateCopies(lateness))

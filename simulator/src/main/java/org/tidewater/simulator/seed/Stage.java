@@ -15,6 +15,8 @@ public enum Stage {
   DATED_TRADES(Map.of()),
   HANDED_OVER_NAMES(Map.of()),
   BACK_OFFICE(Map.of()),
+  DIVIDENDS(Map.of()),
+  LOST_DIVIDENDS(Map.of()),
   LATE_COPIES(Map.of()),
   SLOW_PARTS(Map.of());
 
@@ -35,6 +37,8 @@ public enum Stage {
         || this == DATED_TRADES
         || this == HANDED_OVER_NAMES
         || this == BACK_OFFICE
+        || this == DIVIDENDS
+        || this == LOST_DIVIDENDS
         || this == LATE_COPIES
         || this == SLOW_PARTS;
   }

@@ -13,6 +13,7 @@ public final class Violation extends RuntimeException {
     CONTROL("holds, settlement dates, named parties and credentials are obeyed"),
     MATCHING("a trade by name settles once, with the party and terms that it names"),
     AT_MOST_ONCE("a write acts at most once, in its turn, and never after its refusal"),
+    PROCEEDS("each holder at a record time is paid its share, once"),
     NO_HALT("no replica halts on an invariant"),
     BOUNDED_WORK("no input holds a ledger's loop"),
     PROGRESS("a working network finishes its work");
