@@ -224,6 +224,20 @@ class DividendTest extends ActionFixture {
   }
 
   @Test
+  void noCopyOfARefusedPaymentActsButANewTryDoes() {
+    announce();
+    CorporateAction early = new CorporateAction.Tried(CLIENT, 0, new CorporateAction.Pay(ID, 370));
+    assertRefused(net.apply("M", early), Refusal.NOT_RECORDED);
+    passRecordTime();
+    assertRefused(net.apply("M", early), Refusal.ACTION_WAS_REFUSED);
+    assertThat(view("M").waitsFor()).isEqualTo(ActionView.Wait.APPROVAL);
+
+    long refusal = net.ledgers.get("M").lastRefusal(CLIENT);
+    assertThat(net.apply("M", new CorporateAction.Tried(CLIENT, refusal, early.word()))).isEqualTo(Result.DONE);
+    assertThat(net.apply("M", early)).isEqualTo(Result.DONE);
+  }
+
+  @Test
   void aWithdrawalLiftsTheGate() {
     announce();
     passUntil(recordMillis - 5_000);

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.archive;
 
+import org.tidewater.ledger.command.CorporateAction;
+
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Access;
@@ -97,6 +99,12 @@ public record Subject(int kind, String owner, String text) {
     card.write(out);
     return new Subject(
         41, sender.value(), HexFormat.of().formatHex(Sha256.newDigest().digest(out.toArray())));
+  }
+
+  public static Subject of(CorporateAction.Tried tried) {
+    ByteWriter out = new ByteWriter();
+    tried.word().write(out);
+    return new Subject(62, tried.client().value(), HexFormat.of().formatHex(out.toArray()));
   }
 
   /** As in {@link Command.TurnedAway}. */

@@ -10,6 +10,8 @@ import org.tidewater.protocol.wire.MalformedException;
 
 /** An operator's word on a corporate action. Sending one again changes nothing. */
 public sealed interface CorporateAction extends Command.Request {
+  int TRIED = 6;
+
   ActionId id();
 
   /** At the depository. {@code payingLedger} is its child that buys this currency's vouchers. */
@@ -33,8 +35,35 @@ public sealed interface CorporateAction extends Command.Request {
   /** At a ledger whose payout is held: the positions are right as they stand at this revision. */
   record Confirm(ActionId id, Revision revision) implements CorporateAction {}
 
+  /**
+   * One of those, from a sender whose refusals are remembered, so that no late copy acts after one.
+   *
+   * @param afterRefusal as in {@link Command.Instruct}
+   */
+  record Tried(ClientId client, long afterRefusal, CorporateAction word) implements CorporateAction {
+    public Tried {
+      if (word instanceof Tried) {
+        throw new IllegalArgumentException("a request has one sender");
+      }
+    }
+
+    @Override
+    public ActionId id() {
+      return word.id();
+    }
+  }
+
+  /** What is asked, whoever has sent it. */
+  default CorporateAction word() {
+    return this;
+  }
+
   default void write(ByteWriter out) {
     switch (this) {
+      case Tried(var client, long afterRefusal, var word) -> {
+        client.write(out.writeByte(TRIED));
+        word.write(out.writeLong(afterRefusal));
+      }
       case Announce(var terms, var payingLedger) -> {
         terms.write(out.writeByte(1));
         payingLedger.write(out);
@@ -58,7 +87,12 @@ public sealed interface CorporateAction extends Command.Request {
   }
 
   static CorporateAction read(ByteReader in) {
-    return switch (in.readByte()) {
+    int tag = in.readByte();
+    return tag == TRIED ? new Tried(ClientId.read(in), in.readLong(), read(in.readByte(), in)) : read(tag, in);
+  }
+
+  private static CorporateAction read(int tag, ByteReader in) {
+    return switch (tag) {
       case 1 -> new Announce(ActionTerms.read(in), LedgerName.read(in));
       case 2 -> new Withdraw(ActionId.read(in));
       case 3 -> new Pay(ActionId.read(in), in.readLong());

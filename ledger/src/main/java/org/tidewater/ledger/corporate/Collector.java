@@ -46,8 +46,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  * settle once or not at all, and a rebuild finds them as it finds any other.
  */
 final class Collector {
-  /** Whoever opens it, and is named by the depository, buys vouchers with what it holds. */
-  static final AccountPath PAYING_AGENT = new AccountPath("paying-agent");
+  
 
   /** In minor units. */
   static final long LOT = 1_000_000;
@@ -66,25 +65,24 @@ final class Collector {
   private final Rebuild rebuild;
   private final Notices notices;
   private final Till till;
+  private final Sales sales;
   private final OwnInstructions instructions;
   private final Map<HashLock, Asking> asking = new TreeMap<>();
 
-  /** The hashes of trades in vouchers that a rebuild has put in suspense. */
-  private final Set<HashLock> strays = new TreeSet<>();
+  
 
   private long sellsFromMillis;
 
-  // Apart, so that nothing about a sale depends on whether there are funds.
-  private long sales;
-  private long others;
+  /** Each kind is numbered apart, since a lock's via follows from its reference. */
+  private final Map<String, Long> started = new TreeMap<>();
 
   Collector(
       Context context,
       Book book,
       Rebuild rebuild,
       Notices notices,
-      Till till,
-      OwnInstructions instructions) {
+      Till till, Sales sales, OwnInstructions instructions) {
+    this.sales = sales;
     this.context = context;
     this.book = book;
     this.rebuild = rebuild;
@@ -103,10 +101,8 @@ final class Collector {
     asking.keySet().removeIf(hash -> !instructions.isOpen(hash, true));
     boolean isAsking = context.config().isFund() ? collect(due) : sell(due);
     long nowMillis = context.nowMillis();
-    long nextMillis = isAsking ? Timers.NEVER : Math.max(sellsFromMillis, nowMillis + 1);
-    if (!isAsking && nowMillis >= sellsFromMillis) {
-      nextMillis = nowMillis + FIRST_REPEAT_MILLIS;
-    }
+    long retryMillis = nowMillis < sellsFromMillis ? sellsFromMillis : nowMillis + FIRST_REPEAT_MILLIS;
+    long nextMillis = isAsking ? Timers.NEVER : retryMillis;
     Link parent = requireNonNull(notices.parent());
     asking.replaceAll((_, one) -> one.nextMillis() <= nowMillis ? repeat(one, parent) : one);
     return asking.values().stream().mapToLong(Asking::nextMillis).reduce(nextMillis, Math::min);
@@ -166,13 +162,6 @@ final class Collector {
   }
 
   private boolean sell(Leg vouchers, Asset currency) {
-    ByteWriter subject =
-        new ByteWriter()
-            .writeString("sale")
-            .writeLong(sales)
-            .writeLong(context.loss().epoch())
-            .writeLong(context.nowMillis());
-    context.config().name().write(subject);
     Order.Settle order =
         new Order.Settle(
             Side.DELIVER,
@@ -182,10 +171,7 @@ final class Collector {
             Scope.NETWORK,
             0,
             null);
-    Secret secret = context.seals().derive(subject, context.hasher());
-    boolean hasStarted = ask("sale-" + (sales + 1), order, secret, vouchers);
-    sales += hasStarted ? 1 : 0;
-    return hasStarted;
+    return sales.isUnmade(vouchers) && ask("sale", order, sales.nextSecret(vouchers.asset()), vouchers);
   }
 
   /** At a fund. False if a transfer is needed, and cannot start yet. */
@@ -200,7 +186,7 @@ final class Collector {
             new Order.Settle(Side.RECEIVE, null, cash, deadline(), Scope.internal(1), 0, null);
         isAsking &=
             !rebuild.suspense().holds(context.hasher().hash(secret))
-                && ask("receipt-" + ++others, order, secret, cash.leg());
+                && ask("receipt", order, secret, cash.leg());
       }
     }
     return isAsking;
@@ -215,9 +201,9 @@ final class Collector {
         + context.ladder().descentMillis();
   }
 
-  private boolean ask(String reference, Order.Settle order, Secret secret, Leg leg) {
+  private boolean ask(String kind, Order.Settle order, Secret secret, Leg leg) {
     HashLock hash = context.hasher().hash(secret);
-    boolean hasStarted = start(reference, order, secret, hash);
+    boolean hasStarted = start(kind, order, secret, hash);
     if (hasStarted) {
       var ticket = new Message.Present(hash, leg, order.deadline());
       asking.put(hash, new Asking(ticket, context.nowMillis(), FIRST_REPEAT_MILLIS));
@@ -226,14 +212,12 @@ final class Collector {
   }
 
   private boolean start(
-      String reference, Order.Settle order, @Nullable Secret secret, HashLock hash) {
-    ByteWriter subject = new ByteWriter().writeString("entropy");
+      String kind, Order.Settle order, @Nullable Secret secret, HashLock hash) {
+    ByteWriter subject = new ByteWriter().writeString("entropy").writeLong(context.nowMillis());
     hash.write(subject);
     long entropy = context.seals().derive(subject, context.hasher()).word0();
-    return instructions.start(
-        new Command.Instruct(
-            OwnInstructions.CLIENT, new Reference(reference), order, secret, entropy),
-        hash);
+    Reference reference = new Reference(kind + "-" + started.merge(kind, 1L, Long::sum));
+    return instructions.start(new Command.Instruct(OwnInstructions.CLIENT, reference, order, secret, entropy), hash);
   }
 
   /** At the paying ledger. It has no tag, so it locks nothing until the seller has. */
@@ -241,21 +225,21 @@ final class Collector {
     Leg cash = new Leg(currency, ticket.leg().amount());
     if (!isNew(ticket) || !book.hasRoomFor(ticket.leg())) {
       return;
-    } else if (book.whyUnusable(PAYING_AGENT) != null
-        || book.get(PAYING_AGENT).available(currency) < cash.amount().units()) {
+    } else if (book.whyUnusable(Sales.PAYING_AGENT) != null
+        || book.get(Sales.PAYING_AGENT).available(currency) < cash.amount().units()) {
       context.raise(Alarm.PAYING_AGENT_SHORT);
       return;
     }
     Order.Settle order =
         new Order.Settle(
             Side.RECEIVE,
-            Split.of(ticket.leg().asset(), cash.amount(), PAYING_AGENT),
-            Split.of(currency, cash.amount(), PAYING_AGENT),
+            Split.of(ticket.leg().asset(), cash.amount(), Sales.PAYING_AGENT),
+            Split.of(currency, cash.amount(), Sales.PAYING_AGENT),
             ticket.deadline(),
             Scope.NETWORK,
             0,
             new Ticket(ticket.hash(), false, ticket.leg(), cash, ticket.deadline()));
-    var _ = start("purchase-" + ++others, order, null, ticket.hash());
+    var _ = start("purchase", order, null, ticket.hash());
   }
 
   /** Pays a fund that asks for just what it is owed, under the hash that it was given. */
@@ -276,7 +260,7 @@ final class Collector {
                 Scope.internal(0),
                 0,
                 new Ticket(ticket.hash(), true, null, ticket.leg(), ticket.deadline()));
-        var _ = start("payment-" + ++others, order, null, ticket.hash());
+        var _ = start("payment", order, null, ticket.hash());
       }
     }
   }
@@ -293,48 +277,10 @@ final class Collector {
     return context.hasher().hash(notices.secretOf(one, fund));
   }
 
-  /** Only {@code income} sells vouchers, and only the paying agent buys them. */
-  void noteInSuspense(HashLock hash) {
-    if (rebuild.suspense().legsUnder(hash).stream()
-        .anyMatch(leg -> leg.kind() == Kind.TRADE && Vouchers.isOne(leg.leg().asset()))) {
-      strays.add(hash);
-    }
-  }
-
-  /** Books the trades in vouchers that are in suspense. False while a debit waits for its funds. */
-  boolean placeStrays() {
-    for (HashLock hash : List.copyOf(strays)) {
-      if (place(
-          hash,
-          leg ->
-              Vouchers.isOne(leg.leg().asset()) == leg.isDebit()
-                  ? till.incomePath()
-                  : PAYING_AGENT)) {
-        strays.remove(hash);
-      }
-    }
-    return strays.isEmpty();
-  }
-
-  /** Allocates what is in suspense under a hash, as an operator would. False if some is left. */
-  boolean place(HashLock hash, Function<Settlement, AccountPath> owner) {
-    boolean isPlaced = true;
-    for (Settlement leg : rebuild.suspense().legsUnder(hash)) {
-      if (rebuild.suspense().find(hash, leg.direction(), leg.leg()) != null) {
-        AccountPath account = owner.apply(leg);
-        var _ = book.open(account, Integer.MAX_VALUE); // Its opening may be lost too.
-        isPlaced &=
-            rebuild.clear(new Clearing.Allocate(hash, leg.leg().asset(), leg.direction(), account))
-                instanceof Result.Done;
-      }
-    }
-    return isPlaced;
-  }
-
   void write(ByteWriter out) {
-    out.writeLong(sellsFromMillis).writeLong(sales).writeLong(others);
-    out.writeList(strays, HashLock::write)
-        .writeList(
+    out.writeLong(sellsFromMillis)
+.writeList(started.entrySet(), (one, _) -> out.writeString(one.getKey()).writeLong(one.getValue()))
+.writeList(
             asking.values(),
             (one, _) -> {
               MessageCodec.write(one.ticket(), out);
@@ -344,9 +290,9 @@ final class Collector {
 
   void restore(ByteReader in) {
     sellsFromMillis = in.readLong();
-    sales = in.readLong();
-    others = in.readLong();
-    strays.addAll(in.readList(HashLock::read));
+    for (int left = in.readCount(); left > 0; left--) {
+      started.put(in.readString(), in.readLong());
+    }
     in.readList(
             _ -> new Asking((Message.Present) MessageCodec.read(in), in.readLong(), in.readLong()))
         .forEach(one -> asking.put(one.ticket().hash(), one));

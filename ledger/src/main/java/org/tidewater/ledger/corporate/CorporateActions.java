@@ -55,6 +55,7 @@ public final class CorporateActions implements RecordDates {
   private final Till till;
   private final Certainty certainty;
   private final Payout payout;
+  private final Sales sales;
   private final Collector collector;
   private final FundPayments fundPayments;
   private final MarketClaims claims;
@@ -84,8 +85,9 @@ public final class CorporateActions implements RecordDates {
     till = new Till(context, book);
     certainty = new Certainty(context, book, rebuild, notices, till);
     payout = new Payout(context, book, register, notices, till, certainty);
-    collector = new Collector(context, book, rebuild, notices, till, instructions);
-    fundPayments = new FundPayments(context, book, rebuild, register, notices, till, collector);
+    sales = new Sales(context, book, rebuild, till);
+    collector = new Collector(context, book, rebuild, notices, till, sales, instructions);
+    fundPayments = new FundPayments(context, book, rebuild, register, notices, till, collector, sales);
     claims = new MarketClaims(context, register, instructions);
     corrections = new Corrections(book, register, payout);
     reader = new ActionReader(context, book, register, notices, depository, payout, till);
@@ -98,13 +100,13 @@ public final class CorporateActions implements RecordDates {
 
   /** The answer to a request that would change nothing, or null. */
   public @Nullable Result judge(CorporateAction request) {
-    boolean isAnyones =
-        request instanceof CorporateAction.Correct || request instanceof CorporateAction.Confirm;
+    boolean isAnyones = request.word() instanceof CorporateAction.Correct || request.word() instanceof CorporateAction.Confirm;
     if (!isAnyones && context.config().role() != Role.DEPOSITORY) {
       return new Result.Refused(Refusal.NOT_THE_DEPOSITORY, Field.NONE);
     }
     Distribution one = register.find(request.id());
     return switch (request) {
+      case CorporateAction.Tried tried -> judge(tried.word());
       case CorporateAction.Announce announce -> depository.judge(announce);
       case CorporateAction _ when one == null ->
           new Result.Refused(Refusal.UNKNOWN_ACTION, Field.ACTION);
@@ -128,6 +130,9 @@ public final class CorporateActions implements RecordDates {
       case CorporateAction.Pay _ -> one.get().isApproved = true;
       case CorporateAction.Correct correct -> corrections.correct(one.get(), correct);
       case CorporateAction.Confirm _ -> corrections.confirm(one.get());
+      case CorporateAction.Tried tried -> {
+        return apply(tried.word());
+      }
     }
     review();
     return Result.DONE;
@@ -240,7 +245,7 @@ public final class CorporateActions implements RecordDates {
 
   private void noteInSuspense(HashLock hash) {
     if (till.isOpen() && context.config().role() == Role.INSTITUTION) {
-      collector.noteInSuspense(hash);
+      sales.noteInSuspense(hash);
       wake();
     }
   }
@@ -271,6 +276,7 @@ public final class CorporateActions implements RecordDates {
     Cause.Proof proof = cause.proof();
     if (asset.tree() == Tree.SECURITIES) {
       collector.gather();
+      sales.posted(asset, amount, cause);
     } else if (cause.kind() == Cause.Kind.TRANSFER && proof != null) {
       fundPayments.posted(proof, amount);
     }
@@ -321,7 +327,7 @@ public final class CorporateActions implements RecordDates {
     boolean looksAgain = !notices.passShownUp();
     long dueMillis = Math.min(register.nextTimerMillis(), awaitPayments());
     if (context.config().role() == Role.INSTITUTION && till.isOpen()) {
-      looksAgain |= !collector.placeStrays();
+      looksAgain |= !sales.placeStrays();
       looksAgain |= !fundPayments.placeStrays(register.open());
       dueMillis = Math.min(dueMillis, collector.run(due()));
     }
@@ -415,6 +421,7 @@ public final class CorporateActions implements RecordDates {
     till.write(out);
     payout.write(out);
     collector.write(out);
+    sales.write(out);
   }
 
   private void restore(ByteReader in) {
@@ -427,5 +434,6 @@ public final class CorporateActions implements RecordDates {
     till.restore(in);
     payout.restore(in);
     collector.restore(in);
+    sales.restore(in);
   }
 }

@@ -20,7 +20,8 @@ record FundPayments(
     Register register,
     Notices notices,
     Till till,
-    Collector collector) {
+    Collector collector,
+    Sales sales) {
   /** A transfer has just been booked to {@code income}. */
   void posted(Cause.Proof proof, long amount) {
     for (Distribution one : register.open()) {
@@ -63,12 +64,12 @@ record FundPayments(
       Secret own = one.secret;
       if (own != null) {
         HashLock hash = context.hasher().hash(own);
-        arePlaced &= collector.place(hash, _ -> till.incomePath());
+        arePlaced &= sales.place(hash, _ -> till.incomePath());
         one.secret = rebuild.suspense().wasAllocated(hash) ? null : one.secret;
       }
       for (Link fund : one.stage() == ActionStage.DUE ? unpaidFunds(one) : List.<Link>of()) {
         HashLock hash = collector.hashOf(one, fund.neighbour());
-        arePlaced &= collector.place(hash, _ -> till.incomePath());
+        arePlaced &= sales.place(hash, _ -> till.incomePath());
         for (Settlement leg : rebuild.suspense().legsUnder(hash)) {
           // An operator has charged it to another account.
           if (rebuild.suspense().allocatedTo(leg) != null && !one.hasPaid(fund.neighbour())) {

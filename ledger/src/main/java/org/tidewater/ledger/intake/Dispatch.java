@@ -76,7 +76,7 @@ public record Dispatch(
           new Result.Refused(Refusal.FORBIDDEN, Field.NONE);
       case Command.Restrict restrict -> restrict(restrict);
       case Clearing word -> rebuild.clear(word);
-      case CorporateAction word -> actions.apply(word);
+      case CorporateAction word -> refusals.guard(word, actions.judge(word), () -> actions.apply(word));
       case Command.RaiseLimit raise -> context.raiseLimit(raise.limit(), raise.value());
       case Command.SetPause change -> allocator.pauses().policies().change(change, book);
       case Command.SetPartials change -> partials.change(change);
@@ -98,7 +98,7 @@ public record Dispatch(
               || refusals.binding(Subject.issue(issue)) != null;
       case Carding.Add add -> counterparties.trusts(add.card()) || refusals.wasRefused(add);
       case Command.Publish change -> context.rulebook().has(change.bulletin());
-      case CorporateAction word -> actions.judge(word) != null;
+      case CorporateAction word -> actions.judge(word) != null || refusals.wasRefused(word);
       default -> false;
     };
   }

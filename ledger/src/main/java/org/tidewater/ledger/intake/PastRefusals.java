@@ -1,5 +1,7 @@
 package org.tidewater.ledger.intake;
 
+import org.tidewater.ledger.command.CorporateAction;
+
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -36,6 +38,7 @@ public final class PastRefusals {
       new Result.Refused(Refusal.REVOCATION_WAS_REFUSED, Field.NONE);
   private static final Result.Refused CARD_REFUSED =
       new Result.Refused(Refusal.CARD_WAS_REFUSED, Field.NONE);
+  private static final Result.Refused ACTION_REFUSED = new Result.Refused(Refusal.ACTION_WAS_REFUSED, Field.NONE);
   private static final Set<Refusal> CONFLICTS =
       Set.of(
           Refusal.CARD_CONFLICT,
@@ -131,6 +134,26 @@ public final class PastRefusals {
       note(request, refused);
     }
     return result;
+  }
+
+  /**
+   * A payment that came before the record, say, must not be made once that has come.
+   *
+   * @param answer null if the books would carry it out
+   */
+  Result guard(CorporateAction request, @Nullable Result answer, Supplier<Result> carryOut) {
+    Result result = answer != null ? answer : wasRefused(request) ? ACTION_REFUSED : carryOut.get();
+    if (request instanceof CorporateAction.Tried tried
+        && result instanceof Result.Refused refused
+        && !refused.reason().putsOff()) {
+      keepUntilANewTry(Subject.of(tried), tried.client(), refused);
+    }
+    return result;
+  }
+
+  boolean wasRefused(CorporateAction request) {
+    return request instanceof CorporateAction.Tried tried
+        && stands(Subject.of(tried), tried.client(), tried.afterRefusal());
   }
 
   boolean wasRefused(Carding.Add request) {

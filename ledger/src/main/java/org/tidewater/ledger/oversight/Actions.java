@@ -125,6 +125,7 @@ public final class Actions {
     return switch (word) {
       case CorporateAction.Announce(var terms, var payer) ->
           plain(Verb.ANNOUNCE_ACTION, word.id(), text(terms) + ", through " + payer);
+      case CorporateAction.Tried tried -> corporate(tried.word());
       case CorporateAction.Withdraw _ -> plain(Verb.WITHDRAW_ACTION, word.id(), "");
       case CorporateAction.Pay pay ->
           plain(Verb.PAY_ACTION, word.id(), pay.total() + " minor units");

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.rebuild;
 
+import org.tidewater.protocol.value.Vouchers;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -419,12 +421,12 @@ public final class Searches {
         .orElse(null);
   }
 
-  /** A buyer by name may have paid another amount than its own, even if it has found its hash. */
+  /** A buyer by name may have paid another amount than its own, even if it has found its hash. A seller of vouchers knows only the hash. */
   private static boolean isLike(Settlement leg, Message.Seek seek) {
     boolean isPrice = leg.kind() == Kind.TRADE && leg.isDebit() && leg.leg().tree() == Tree.CASH;
     return leg.direction() == seek.direction()
         && leg.leg().asset().equals(seek.leg().asset())
-        && (isPrice || !seek.knowsHash() || leg.leg().equals(seek.leg()));
+        && (isPrice || Vouchers.isOne(leg.leg().asset()) || !seek.knowsHash() || leg.leg().equals(seek.leg()));
   }
 
   private static Message.Seek atParent(Message.Seek seek) {

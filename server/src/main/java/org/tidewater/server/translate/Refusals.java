@@ -214,7 +214,7 @@ public final class Refusals {
           ErrorCode.REBUILD_CONFLICT;
       case SUSPENSE_ACCOUNT, INCOME_ACCOUNT, VOUCHER -> ErrorCode.INVALID_VALUE;
       case UNKNOWN_ACTION -> ErrorCode.NOT_FOUND;
-      case ACTION_CONFLICT -> ErrorCode.REFERENCE_CONFLICT;
+      case ACTION_CONFLICT, ACTION_WAS_REFUSED -> ErrorCode.REFERENCE_CONFLICT;
       case RECORD_TIME_TOO_NEAR,
           TOO_MANY_ACTIONS,
           NOT_RECORDED,

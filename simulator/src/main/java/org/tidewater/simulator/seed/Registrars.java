@@ -1,5 +1,7 @@
 package org.tidewater.simulator.seed;
 
+import org.tidewater.simulator.client.SimulatedClients;
+
 import static java.util.Objects.requireNonNull;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.protocol.value.ActionId;
@@ -151,7 +153,7 @@ final class Registrars {
   void seeOut() {
     for (int waited = 0; !cluster.isWhole() || !unfinished().isEmpty(); waited += LOOK_MILLIS) {
       if (waited > LIMIT_MILLIS) {
-        throw Promise.PROCEEDS.broken("these are never paid: " + unfinished());
+        throw Promise.PROCEEDS.broken("these are never paid: " + unfinished() + ", with " + ownWork());
       }
       for (LedgerName ledger : cluster.isWhole() ? holders() : List.<LedgerName>of()) {
         actions.forEach(terms -> review(ledger, terms));
@@ -159,6 +161,18 @@ final class Registrars {
       simulation.runFor(LOOK_MILLIS);
     }
     isOver = true;
+  }
+
+  /** Where the cash of an action may be stuck. */
+  private List<String> ownWork() {
+    List<String> work = new ArrayList<>();
+    for (LedgerName ledger : cluster.topology().names()) {
+      LedgerReader books = cluster.books(ledger);
+      books.rebuild().suspense().after(null).forEach(leg -> work.add(ledger + " " + leg));
+      books.openInstructions(SimulatedClients.ALL_OPEN, books.nowMillis()).finish().rows()
+          .forEach(row -> work.add(ledger + " " + row.instruction()));
+    }
+    return work;
   }
 
   private List<LedgerName> holders() {

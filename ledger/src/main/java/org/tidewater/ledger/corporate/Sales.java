@@ -1,0 +1,165 @@
+package org.tidewater.ledger.corporate;
+
+import static java.util.Objects.requireNonNull;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.ledger.book.Cause;
+import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.protocol.value.Direction;
+import java.util.function.Function;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Leg;
+import java.util.List;
+import java.util.Map;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.ledger.rebuild.Rebuild;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.ledger.command.Settlement;
+import java.util.TreeMap;
+import org.tidewater.protocol.value.Vouchers;
+
+/**
+ * Names each sale of vouchers, and finds those that lost books had made. No desk has a paper for
+ * one, so its secret follows from how much had been sold before it, and each leg from the other.
+ */
+final class Sales {
+  /** Whoever opens it, and is named by the depository, buys vouchers with what it holds. */
+  static final AccountPath PAYING_AGENT = new AccountPath("paying-agent");
+
+  private final Context context;
+  private final Book book;
+  private final Rebuild rebuild;
+  private final Till till;
+
+  /** Of each voucher, modulo 2^64. */
+  private final Map<Asset, Long> sold = new TreeMap<>();
+
+  /** The leg in vouchers of each trade that has a leg in suspense, or one that is still sought. */
+  private final Map<HashLock, Stray> strays = new TreeMap<>();
+
+  private record Stray(Leg vouchers, boolean isSale) {}
+
+  Sales(Context context, Book book, Rebuild rebuild, Till till) {
+    this.context = context;
+    this.book = book;
+    this.rebuild = rebuild;
+    this.till = till;
+  }
+
+  /** Follows a posting of vouchers to {@code income}. */
+  void posted(Asset voucher, long amount, Cause cause) {
+    if (cause.kind() == Cause.Kind.TRADE && amount < 0) {
+      sold.merge(voucher, -amount, Long::sum);
+    }
+  }
+
+  Secret nextSecret(Asset voucher) {
+    ByteWriter subject = new ByteWriter().writeString("sale").writeLong(sold.getOrDefault(voucher, 0L));
+    voucher.write(subject);
+    context.config().name().write(subject);
+    return context.seals().derive(subject, context.hasher());
+  }
+
+  /** False while lost books may have made the next sale already, for whatever amount. */
+  boolean isUnmade(Leg vouchers) {
+    HashLock hash = context.hasher().hash(nextSecret(vouchers.asset()));
+    for (Settlement leg : rebuild.suspense().legsUnder(hash)) {
+      strays.putIfAbsent(hash, new Stray(new Leg(vouchers.asset(), leg.leg().amount()), true));
+    }
+    Message.Seek seek = seekOf(hash, Direction.OUT, vouchers, Message.Seek.Knows.HASH);
+    if (strays.containsKey(hash) || !isAnswered(seek)) {
+      return false;
+    }
+    rebuild.searches().forget(seek);
+    return true;
+  }
+
+  private static Message.Seek seekOf(HashLock hash, Direction direction, Leg leg, Message.Seek.Knows knows) {
+    return new Message.Seek(hash, direction, leg, Scope.NETWORK, /* isPatient= */ true, knows);
+  }
+
+  private boolean isAnswered(Message.Seek seek) {
+    return !rebuild.searches().areNeeded() || rebuild.searches().seek(seek);
+  }
+
+  /** Only {@code income} sells vouchers, and only the paying agent buys them. */
+  void noteInSuspense(HashLock hash) {
+    for (Settlement leg : rebuild.suspense().legsUnder(hash)) {
+      if (leg.kind() == Kind.TRADE && Vouchers.currencyOf(leg.leg().asset()) != null) {
+        strays.putIfAbsent(hash, new Stray(leg.leg(), leg.isDebit()));
+      }
+    }
+  }
+
+  /** Books the trades in vouchers that are in suspense. False while a leg is sought or unfunded. */
+  boolean placeStrays() {
+    for (HashLock hash : List.copyOf(strays.keySet())) {
+      Stray stray = requireNonNull(strays.get(hash));
+      Leg cash = new Leg(requireNonNull(Vouchers.currencyOf(stray.vouchers().asset())), stray.vouchers().amount());
+      Message.Seek.Knows all = Message.Seek.Knows.HASH_AND_AMOUNT;
+      List<Message.Seek> seeks =
+          List.of(
+              seekOf(hash, Direction.OUT, stray.isSale() ? stray.vouchers() : cash, all),
+              seekOf(hash, Direction.IN, stray.isSale() ? cash : stray.vouchers(), all));
+      boolean isWhole = true;
+      for (Message.Seek seek : seeks) {
+        isWhole &= isHere(seek) || isAnswered(seek);
+      }
+      boolean isPlaced =
+          place(hash, leg -> Vouchers.isOne(leg.leg().asset()) == leg.isDebit() ? till.incomePath() : PAYING_AGENT);
+      if (isWhole && isPlaced) {
+        seeks.forEach(rebuild.searches()::forget);
+        strays.remove(hash);
+      }
+    }
+    return strays.isEmpty();
+  }
+
+  private boolean isHere(Message.Seek seek) {
+    return rebuild.suspense().legsUnder(seek.hash()).stream()
+        .anyMatch(leg -> leg.direction() == seek.direction() && leg.leg().equals(seek.leg()));
+  }
+
+  /** Allocates what is in suspense under a hash, as an operator would. False if some is left. */
+  boolean place(HashLock hash, Function<Settlement, AccountPath> owner) {
+    boolean isPlaced = true;
+    for (Settlement leg : rebuild.suspense().legsUnder(hash)) {
+      if (rebuild.suspense().find(hash, leg.direction(), leg.leg()) != null) {
+        AccountPath account = owner.apply(leg);
+        var _ = book.open(account, Integer.MAX_VALUE); // Its opening may be lost too.
+        isPlaced &=
+            rebuild.clear(new Clearing.Allocate(hash, leg.leg().asset(), leg.direction(), account))
+                instanceof Result.Done;
+      }
+    }
+    return isPlaced;
+  }
+
+  void write(ByteWriter out) {
+    out.writeList(sold.entrySet(), (one, _) -> one.getKey().write(out.writeLong(one.getValue())));
+    out.writeList(
+        strays.entrySet(),
+        (one, _) -> {
+          one.getKey().write(out);
+          one.getValue().vouchers().write(out);
+          out.writeBoolean(one.getValue().isSale());
+        });
+  }
+
+  void restore(ByteReader in) {
+    for (int left = in.readCount(); left > 0; left--) {
+      long units = in.readLong();
+      sold.put(Asset.read(in), units);
+    }
+    for (int left = in.readCount(); left > 0; left--) {
+      strays.put(HashLock.read(in), new Stray(Leg.read(in), in.readBoolean()));
+    }
+  }
+}
