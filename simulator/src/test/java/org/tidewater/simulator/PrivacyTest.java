@@ -1,5 +1,12 @@
 package org.tidewater.simulator;
 
+import org.tidewater.protocol.value.ActionId;
+import org.tidewater.protocol.value.ActionTerms;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CorporateAction;
+import org.tidewater.simulator.layout.Layout;
+import org.tidewater.simulator.layout.TopologyBuilder;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
 import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
@@ -124,6 +131,39 @@ class PrivacyTest {
     }
   }
 
+  /** The pass over 2,500 accounts takes two entries, and that over one account takes one. */
+  @Test
+  void norDoesADividend() {
+    List<String> plain = outside(withPayingLedger(), sim -> payDividend(sim, new Inside(1, 1), 0));
+    assertThat(firstDifference(plain, outside(withPayingLedger(), sim -> payDividend(sim, new Inside(7, 3), 2_500)))).isEmpty();
+  }
+
+  private static void payDividend(Simulation sim, Inside inside, int emptyAccounts) {
+    AccountPath agent = new AccountPath("paying-agent");
+    LedgerName depository = sim.ledger(TopologyBuilder.DEPOSITORY);
+    prepare(sim, inside);
+    sim.open(Map.of(sim.ledger("payer"), List.of(agent)));
+    sim.fund(List.of(DealSide.of(sim.ledger("payer"), Split.of(CASH, new Amount(50_000_000), agent))));
+    sim.clients()
+        .submit(
+            ALICE,
+            IntStream.rangeClosed(0, emptyAccounts)
+                .mapToObj(number -> new Command.Open(new AccountPath("idle/" + number)))
+                .toList(),
+            _ -> {});
+    long recordMillis = sim.deadlineIn(15_000).epochMillis();
+    ActionId id = ActionId.of("DIV-1");
+    var terms = new ActionTerms(id, ActionTerms.Type.DIVIDEND, SHARES, CASH, 1_237, 1_000, recordMillis, recordMillis, 0);
+    sim.clients().submit(depository, List.of(new CorporateAction.Announce(terms, sim.ledger("payer"))), _ -> {});
+    sim.runFor(16_000);
+    sim.clients().submit(depository, List.of(new CorporateAction.Pay(id, 13_607_000)), _ -> {});
+    for (int reads = 0; reads < 20; reads++) {
+      sim.runFor(250);
+      sim.clients().read(ALICE, sim.leader("alice"), null);
+    }
+    assertThat(sim.cluster().books(ALICE).corporateActions().find(id).paid()).isEqualTo(12_370_000);
+  }
+
   /** By ticket, by common id and by notes, as the seller and as the buyer. */
   private static void dealLate(Simulation sim, Inside inside, boolean isShort) {
     AccountPath reserve = new AccountPath(ClientHistory.marker(ALICE) + "reserve");
@@ -170,7 +210,15 @@ class PrivacyTest {
   }
 
   private static List<String> outside(long seed, Consumer<Simulation> story) {
-    Simulation sim = new Simulation(Scripts.aliceAndBob(), seed);
+    return outside(new Simulation(Scripts.aliceAndBob(), seed), story);
+  }
+
+  private static Simulation withPayingLedger() {
+    TopologyBuilder sketch = TopologyBuilder.ofInstitutions("alice", "bob");
+    return new Simulation(Layout.of(sketch.institution("payer", TopologyBuilder.DEPOSITORY, "bob-bank")), 1);
+  }
+
+  private static List<String> outside(Simulation sim, Consumer<Simulation> story) {
     holdTimingEqual(sim);
     List<SimulatedMachine> strangers = new ArrayList<>(sim.cluster().machines());
     strangers.removeAll(sim.group("alice"));
