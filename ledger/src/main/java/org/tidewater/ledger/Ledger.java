@@ -1,5 +1,7 @@
 package org.tidewater.ledger;
 
+import org.tidewater.protocol.value.Vouchers;
+
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -322,7 +324,8 @@ public final class Ledger implements StateMachine {
 
   private @Nullable Refusal whyInDoubt(BalanceQuery query) {
     Refusal refusal = parts.rebuild.whyUnreadable(query.account(), query::covers);
-    return refusal == null && parts.actions.mayLackVouchers(query.account(), query::covers)
+    boolean isOfVouchers = query.asset() != null && Vouchers.isOne(query.asset());
+    return (refusal == null || isOfVouchers) && parts.actions.mayLackVouchers(query.account(), query::covers)
         ? Refusal.PROCEEDS_TO_COME
         : refusal;
   }

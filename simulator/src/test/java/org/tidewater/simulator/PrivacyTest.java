@@ -139,6 +139,7 @@ class PrivacyTest {
   }
 
   private static void payDividend(Simulation sim, Inside inside, int emptyAccounts) {
+    
     AccountPath agent = new AccountPath("paying-agent");
     LedgerName depository = sim.ledger(TopologyBuilder.DEPOSITORY);
     prepare(sim, inside);
@@ -151,6 +152,7 @@ class PrivacyTest {
                 .mapToObj(number -> new Command.Open(new AccountPath("idle/" + number)))
                 .toList(),
             _ -> {});
+    sim.clients().stopFollowing(); // The ledgers now instruct too.
     long recordMillis = sim.deadlineIn(15_000).epochMillis();
     ActionId id = ActionId.of("DIV-1");
     var terms = new ActionTerms(id, ActionTerms.Type.DIVIDEND, SHARES, CASH, 1_237, 1_000, recordMillis, recordMillis, 0);

@@ -244,8 +244,8 @@ public final class CorporateActions implements RecordDates {
   }
 
   private void noteInSuspense(HashLock hash) {
-    if (till.isOpen() && context.config().role() == Role.INSTITUTION) {
-      sales.noteInSuspense(hash);
+    if (till.isOpen() && !context.config().role().isHub()) {
+ sales.noteInSuspense(hash);
       wake();
     }
   }
@@ -327,9 +327,11 @@ public final class CorporateActions implements RecordDates {
     boolean looksAgain = !notices.passShownUp();
     long dueMillis = Math.min(register.nextTimerMillis(), awaitPayments());
     if (context.config().role() == Role.INSTITUTION && till.isOpen()) {
-      looksAgain |= !sales.placeStrays();
+      looksAgain |= !sales.placeStrays(register.open());
       looksAgain |= !fundPayments.placeStrays(register.open());
       dueMillis = Math.min(dueMillis, collector.run(due()));
+    } else if (context.config().role() == Role.DEPOSITORY) {
+      looksAgain |= !sales.handDownPurchases(depository::payerOf);
     }
     dueMillis = Math.min(dueMillis, payout.run(due()));
     held = 0;

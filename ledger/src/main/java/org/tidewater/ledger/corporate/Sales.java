@@ -1,5 +1,8 @@
 package org.tidewater.ledger.corporate;
 
+import org.tidewater.ledger.link.Link;
+import org.jspecify.annotations.Nullable;
+
 import static java.util.Objects.requireNonNull;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.protocol.value.Asset;
@@ -70,10 +73,9 @@ final class Sales {
   /** False while lost books may have made the next sale already, for whatever amount. */
   boolean isUnmade(Leg vouchers) {
     HashLock hash = context.hasher().hash(nextSecret(vouchers.asset()));
-    for (Settlement leg : rebuild.suspense().legsUnder(hash)) {
-      strays.putIfAbsent(hash, new Stray(new Leg(vouchers.asset(), leg.leg().amount()), true));
-    }
+    
     Message.Seek seek = seekOf(hash, Direction.OUT, vouchers, Message.Seek.Knows.HASH);
+    recogniseNext(vouchers.asset());
     if (strays.containsKey(hash) || !isAnswered(seek)) {
       return false;
     }
@@ -98,8 +100,19 @@ final class Sales {
     }
   }
 
+  /** The cash of a sale may come first, even before the vouchers have been credited again. */
+  private void recogniseNext(Asset voucher) {
+    HashLock hash = context.hasher().hash(nextSecret(voucher));
+    for (Settlement leg : rebuild.suspense().legsUnder(hash)) {
+      strays.putIfAbsent(hash, new Stray(new Leg(voucher, leg.leg().amount()), true));
+    }
+  }
+
   /** Books the trades in vouchers that are in suspense. False while a leg is sought or unfunded. */
-  boolean placeStrays() {
+  boolean placeStrays(List<Distribution> open) {
+    if (rebuild.suspense().wasEverUsed()) {
+      open.stream().map(one -> one.terms().currency()).distinct().map(Vouchers::of).forEach(this::recogniseNext);
+    }
     for (HashLock hash : List.copyOf(strays.keySet())) {
       Stray stray = requireNonNull(strays.get(hash));
       Leg cash = new Leg(requireNonNull(Vouchers.currencyOf(stray.vouchers().asset())), stray.vouchers().amount());
@@ -117,6 +130,21 @@ final class Sales {
       if (isWhole && isPlaced) {
         seeks.forEach(rebuild.searches()::forget);
         strays.remove(hash);
+      }
+    }
+    return strays.isEmpty();
+  }
+
+  /** At the depository: only one child buys vouchers. False while that cannot be told. */
+  boolean handDownPurchases(Function<Asset, @Nullable Link> payers) {
+    for (HashLock hash : List.copyOf(strays.keySet())) {
+      Leg leg = requireNonNull(strays.get(hash)).vouchers();
+      Link payer = payers.apply(requireNonNull(Vouchers.currencyOf(leg.asset())));
+      if (rebuild.suspense().find(hash, Direction.IN, leg) == null) {
+        strays.remove(hash);
+      } else if (payer != null && !rebuild.isAbsent(payer.neighbour())) {
+        AccountPath omnibus = AccountPath.omnibusOf(payer.neighbour());
+        var _ = rebuild.clear(new Clearing.Allocate(hash, leg.asset(), Direction.IN, omnibus));
       }
     }
     return strays.isEmpty();

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.rebuild;
 
+import org.tidewater.protocol.value.Vouchers;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
@@ -296,8 +298,14 @@ final class Inference {
     return true;
   }
 
-  /** Otherwise a child could make value, by owning up to a payment that it cannot meet. */
+  /**
+   * Otherwise a child could make value, by owning up to a payment that it cannot meet. Its vouchers
+   * may be credited again only once this is known, and their debit then waits in suspense.
+   */
   private boolean canPay(@Nullable Witness payer, Leg leg) {
+    if (payer != null && Vouchers.isOne(leg.asset())) {
+      return true;
+    }
     return payer != null
         && book.omnibusOf(payer.name()).available(leg.asset())
                 + gains.getOrDefault(new Holding(HolderCode.of(payer.name()), leg.asset()), 0L)

@@ -260,8 +260,7 @@ public final class Searches {
     if (under(seek.hash()).stream()
         .anyMatch(one ->
             one.asker().equals(asker)
-                && (isOwn(one)
-                    ? keyOf(one.seek()).equals(keyOf(seek))
+                && (isOwn(one) && !Vouchers.isOne(seek.leg().asset()) ? keyOf(one.seek()).equals(keyOf(seek))
                     : one.seek().equals(seek)))) {
       return;
     }
@@ -373,13 +372,18 @@ public final class Searches {
   /** Those who own up to that side of the trade under this hash. */
   List<Seeker> seekers(HashLock hash, Direction direction) {
     return under(hash).stream()
-        .filter(one -> one.seek().direction() == direction)
+        .filter(one -> one.seek().direction() == direction && !guessesAmount(one.seek()))
         .map(one ->
             new Seeker(
                 isOwn(one) ? HolderCode.OWN : HolderCode.of(one.asker()),
                 one.seek().leg(),
                 one.seek().knows() == Message.Seek.Knows.HASH_AND_AMOUNT))
         .toList();
+  }
+
+  /** A seller of vouchers asks again once its cash has shown it the amount. */
+  private static boolean guessesAmount(Message.Seek seek) {
+    return seek.knows() == Message.Seek.Knows.HASH && Vouchers.isOne(seek.leg().asset());
   }
 
   private void sendIfOpen(LedgerName neighbour, Message message) {

@@ -1,5 +1,8 @@
 package org.tidewater.simulator.oracle;
 
+import org.tidewater.ledger.view.BalanceQuery;
+import org.tidewater.ledger.command.Refusal;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -43,10 +46,17 @@ final class JournalJudge {
     auditor.heading().parents().stream()
         .map(Heading.Parent::name)
         .distinct()
+        .filter(parent -> !owesVouchers(cluster.books(parent), name))
         .forEach(parent -> auditor.reconcile(statement(cluster.books(parent), name)));
     if (!auditor.findings().failed().isEmpty()) {
       throw Promise.CONSERVATION.broken(name + " fails its audit: " + auditor.findings());
     }
+  }
+
+  /** A rebuilt parent gives no statement of an omnibus until it has credited those again. */
+  private static boolean owesVouchers(LedgerReader parent, LedgerName child) {
+    BalanceQuery query = new BalanceQuery(AccountPath.omnibusOf(child), null, DividendJudge.VOUCHER, 0, null, 1);
+    return parent.whyUnreadable(query) == Refusal.PROCEEDS_TO_COME;
   }
 
   private static ParentStatement statement(LedgerReader parent, LedgerName child) {

@@ -1,5 +1,10 @@
 package org.tidewater.simulator.seed;
 
+import org.tidewater.ledger.command.Clearing;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.ledger.command.Instruction;
+
 import org.tidewater.simulator.client.SimulatedClients;
 
 import static java.util.Objects.requireNonNull;
@@ -45,12 +50,14 @@ final class Registrars {
 
   private static final long FUNDING = 1_000_000_000_000L;
   private static final int LOOK_MILLIS = 500;
+  private static final int PATIENCE_MILLIS = 20_000;
   private static final int LIMIT_MILLIS = 240_000;
 
   private final Simulation simulation;
   private final Cluster cluster;
   private final PaperTrail trail;
   private final Dice dice;
+  private final RebuildJudge outcomes;
   private final Entitlements entitlements;
   private final DividendJudge judge;
   private final LedgerName depository;
@@ -63,6 +70,7 @@ final class Registrars {
     this.cluster = simulation.cluster();
     this.trail = trail;
     this.dice = dice;
+    this.outcomes = outcomes;
     entitlements = new Entitlements(cluster, outcomes);
     judge = new DividendJudge(cluster, entitlements);
     depository = cluster.topology().root(Tree.SECURITIES);
@@ -155,12 +163,35 @@ final class Registrars {
       if (waited > LIMIT_MILLIS) {
         throw Promise.PROCEEDS.broken("these are never paid: " + unfinished() + ", with " + ownWork());
       }
-      for (LedgerName ledger : cluster.isWhole() ? holders() : List.<LedgerName>of()) {
-        actions.forEach(terms -> review(ledger, terms));
+      if (cluster.isWhole()) {
+        holders().forEach(ledger -> actions.forEach(terms -> review(ledger, terms)));
+        if (waited > PATIENCE_MILLIS) {
+          cluster.books(depository).rebuild().lackingAmounts().forEach(this::stateAmount);
+        }
       }
       simulation.runFor(LOOK_MILLIS);
     }
     isOver = true;
+  }
+
+  /**
+   * Nobody claims a trade within one child's branch whose parties have both kept it. Its two legs
+   * cancel out at the depository, which pays no doubted child until it has them.
+   */
+  private void stateAmount(HashLock hash) {
+    for (RebuildJudge.Paper paper : trail.papers()) {
+      Instruction outcome = outcomes.lookUp(paper);
+      if (outcome != null
+          && hash.equals(outcome.hash())
+          && paper.request().order() instanceof Order.Settle order
+          && order.securities() != null) {
+        operate(depository, new Clearing.StateLeg(hash, order.securities().leg()));
+        for (Direction side : List.of(Direction.IN, Direction.OUT)) {
+          operate(depository, new Clearing.Allocate(hash, null, side, Simulation.mainAccount(depository)));
+        }
+        return;
+      }
+    }
   }
 
   /** Where the cash of an action may be stuck. */
@@ -168,9 +199,10 @@ final class Registrars {
     List<String> work = new ArrayList<>();
     for (LedgerName ledger : cluster.topology().names()) {
       LedgerReader books = cluster.books(ledger);
-      books.rebuild().suspense().after(null).forEach(leg -> work.add(ledger + " " + leg));
+      books.rebuild().suspense().after(null).forEach(leg -> work.add(ledger + " " + leg.settlement()));
+      books.rebuild().lackingAmounts().forEach(hash -> work.add(ledger + " lacks the amount of " + hash));
       books.openInstructions(SimulatedClients.ALL_OPEN, books.nowMillis()).finish().rows()
-          .forEach(row -> work.add(ledger + " " + row.instruction()));
+          .forEach(row -> work.add(ledger + " " + row.instruction().reference() + " " + row.instruction().status()));
     }
     return work;
   }
@@ -189,7 +221,10 @@ final class Registrars {
       for (LedgerName ledger : isKnown ? holders() : List.<LedgerName>of()) {
         ActionView view = viewAt(ledger, terms);
         if (view == null || view.status() != end) {
-          left.add(ledger + " has " + view);
+          left.add(
+              view == null
+                  ? ledger + " lacks " + terms.id()
+                  : "%s has %s %s, waiting for %s, with %s unpaid".formatted(ledger, terms.id(), view.status(), view.waitsFor(), view.unpaidChildren()));
         }
       }
     }
