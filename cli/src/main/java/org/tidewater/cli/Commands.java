@@ -62,6 +62,7 @@ import org.tidewater.cli.operate.ExcuseCommand;
 import org.tidewater.cli.operate.HandOverCommand;
 import org.tidewater.cli.operate.LimitsCommand;
 import org.tidewater.cli.operate.NextStepCommand;
+import org.tidewater.cli.operate.PartialsCommand;
 import org.tidewater.cli.operate.PauseCommand;
 import org.tidewater.cli.operate.RebuildCommand;
 import org.tidewater.cli.operate.RequireTotalsCommand;
@@ -159,6 +160,7 @@ final class Commands {
                   ConditionCommand.class,
                   LimitsCommand.class,
                   PauseCommand.class,
+                  PartialsCommand.class,
                   HandOverCommand.class,
                   RestartCommand.class,
                   SuspendCommand.class,

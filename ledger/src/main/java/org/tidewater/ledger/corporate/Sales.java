@@ -64,7 +64,11 @@ final class Sales {
   }
 
   Secret nextSecret(Asset voucher) {
-    ByteWriter subject = new ByteWriter().writeString("sale").writeLong(sold.getOrDefault(voucher, 0L));
+    return secretAfter(sold.getOrDefault(voucher, 0L), voucher);
+  }
+
+  private Secret secretAfter(long units, Asset voucher) {
+    ByteWriter subject = new ByteWriter().writeString("sale").writeLong(units);
     voucher.write(subject);
     context.config().name().write(subject);
     return context.seals().derive(subject, context.hasher());
@@ -102,9 +106,15 @@ final class Sales {
 
   /** The cash of a sale may come first, even before the vouchers have been credited again. */
   private void recogniseNext(Asset voucher) {
-    HashLock hash = context.hasher().hash(nextSecret(voucher));
-    for (Settlement leg : rebuild.suspense().legsUnder(hash)) {
-      strays.putIfAbsent(hash, new Stray(new Leg(voucher, leg.leg().amount()), true));
+    for (long units = sold.getOrDefault(voucher, 0L); ; ) {
+      HashLock hash = context.hasher().hash(secretAfter(units, voucher));
+      List<Settlement> legs = rebuild.suspense().legsUnder(hash);
+      if (legs.isEmpty()) {
+        return;
+      }
+      Amount amount = legs.getFirst().leg().amount();
+      strays.putIfAbsent(hash, new Stray(new Leg(voucher, amount), true));
+      units += amount.units();
     }
   }
 

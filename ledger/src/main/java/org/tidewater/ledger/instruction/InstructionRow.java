@@ -14,6 +14,7 @@ import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Foresight;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
@@ -109,7 +110,8 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
       long number, ClientId client, Command.Instruct request, Book book, ByteWriter scratch) {
     Order.Settle order = (Order.Settle) request.order();
     set(NUMBER, number);
-    set(CODE, HolderCode.of(client, request.reference()));
+    Foresight ahead = request.logged().foresight();
+    set(CODE, ahead != null ? ahead.code() : HolderCode.of(client, request.reference()));
 
     set(STEPS_UP, order.scope().stepsUp() + 1);
 
@@ -127,7 +129,9 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
         slot(),
         Details.of(
             Cause.Origin.of(client, request.reference(), order),
-            StoredOrder.encode(request.reference(), order, request.logged(), scratch),
+            ahead != null
+                ? ahead.stored()
+                : StoredOrder.encode(request.reference(), order, request.logged(), scratch),
             fill(OUT, order.gives(), book),
             fill(IN, order.gets(), book)));
   }

@@ -20,6 +20,7 @@ import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.CheckedNumber;
 import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Cutoff;
@@ -61,9 +62,6 @@ final class Matcher {
   /** Of transfers' matches. This venue alone decides one, so its own clock ends it too. */
   private final RecordTimers transferCutoffs;
 
-  /** Of locks that have no receiver, by this ledger's clock. */
-  private final RecordTimers waits;
-
   private final Decisions decisions = new Decisions();
   private final TidyingPace expiring = new TidyingPace();
   private final UsedAttempts used;
@@ -73,7 +71,6 @@ final class Matcher {
 
   private final CheckedNumber openRecords = new CheckedNumber();
   private int openAttempts;
-  private final CheckedNumber waitingLocks = new CheckedNumber();
 
   Matcher(Context context, Relay relay, Listener listener) {
     this.context = context;
@@ -84,7 +81,6 @@ final class Matcher {
     this.expiries = new RecordTimers(records, this::expiryOf);
     this.cutoffs = new RecordTimers(records, record -> cutoffOf(record, Kind.TRADE));
     this.transferCutoffs = new RecordTimers(records, record -> cutoffOf(record, Kind.TRANSFER));
-    this.waits = new RecordTimers(records, this::endOfWait);
   }
 
   private long expiryOf(OpenRecord record) {
@@ -101,12 +97,14 @@ final class Matcher {
         : Timers.NEVER;
   }
 
-  private long endOfWait(OpenRecord record) {
-    return isWaiting(record) ? decisions.at(record).refundMillis() : Timers.NEVER;
-  }
-
   @Nullable OpenRecord offer(HashLock hash) {
     OpenRecord record = records.receiver(hash);
+    return record != null && isOffer(record) ? record : null;
+  }
+
+  /** The same for the hash of a lock that the relay has just recorded. */
+  @Nullable OpenRecord offerFor(OpenRecord payment) {
+    OpenRecord record = records.receiverOf(payment);
     return record != null && isOffer(record) ? record : null;
   }
 
@@ -149,40 +147,38 @@ final class Matcher {
   }
 
   /** Keeps a lock that has no receiver until then. A hash must have no other. */
-  void keepWaiting(OpenRecord payment, Stage stage, Tag tag, Proof proof, long refundMillis) {
+  void keepWaiting(OpenRecord lock, Stage stage, Tag tag, Proof proof, long refundMillis) {
+    OpenRecord payment = records.kept(lock);
     payment.setAtVenue(AtVenue.WAITING);
-    var _ = decisions.begin(payment, stage, tag, proof, refundMillis);
-    waits.start(payment, refundMillis);
-    waitingLocks.add(1);
+    decisions.beginWait(payment, stage, tag, proof, refundMillis);
   }
 
-  @Nullable OpenRecord waiting(HashLock hash) {
-    return waitingLocks.isSet() ? records.waiting(hash) : null;
+  @Nullable OpenRecord waitingBeside(OpenRecord record) {
+    return waitingLocks() > 0 ? records.waitingBeside(record) : null;
   }
 
   static boolean isWaiting(OpenRecord record) {
     return record.atVenue() == AtVenue.WAITING;
   }
 
-  /** Returns its marks, which can be read until another record gets some. */
+  /** Returns its marks, which can be read until another lock waits. */
   Decision stopWaiting(OpenRecord payment) {
-    Decision marks = decisions.at(payment);
-    decisions.end(payment);
+    Decision marks = decisions.endWait(payment);
     payment.setAtVenue(AtVenue.ABSENT);
-    waitingLocks.add(-1);
     return marks;
   }
 
   /** Refunds the locks that have waited their time. */
   void endWaits() {
-    for (OpenRecord lock; (lock = waits.firstDue(context.nowMillis())) != null; ) {
+    for (int slot; (slot = decisions.firstDue(context.nowMillis())) != Rows.NONE; ) {
+      OpenRecord lock = records.at(slot);
       var _ = stopWaiting(lock);
       down.refund(lock);
     }
   }
 
   int waitingLocks() {
-    return waitingLocks.asInt();
+    return decisions.waitingLocks();
   }
 
   Decisions decisions() {
@@ -223,7 +219,7 @@ final class Matcher {
   }
 
   private void addMatch(OpenRecord record, OpenRecord payment) {
-    record.match(payment);
+    records.match(record, payment);
     (record.kind() == Kind.TRADE ? cutoffs : transferCutoffs).start(record, payment.cutoffMillis());
     openRecords.add(1);
     openAttempts += record.kind() == Kind.TRADE ? 1 : 0;
@@ -236,7 +232,7 @@ final class Matcher {
   }
 
   void settle(OpenRecord match, Secret secret, Receipt.@Nullable Decision decision) {
-    settle(match, records.paymentOf(match), secret, decision);
+    settle(match, match.payment(), secret, decision);
   }
 
   /** The same, for one who has found the payment already. */
@@ -248,7 +244,7 @@ final class Matcher {
 
   void refund(@Nullable OpenRecord match) {
     if (match != null && match.isMatched()) {
-      down.refund(records.paymentOf(match));
+      down.refund(match.payment());
       refundReceiver(match);
     }
   }
@@ -264,7 +260,7 @@ final class Matcher {
   Stream<OpenRecord> heldRecords() {
     return held.stream()
         .map(attempt -> Objects.requireNonNull(match(attempt)))
-        .flatMap(match -> Stream.of(match, records.paymentOf(match)));
+        .flatMap(match -> Stream.of(match, match.payment()));
   }
 
   Section holds() {
@@ -323,7 +319,7 @@ final class Matcher {
   long nextExpiryMillis(long latestMillis) {
     return Math.min(
         expiring.nextMillis(expiries.nextMillis(latestMillis)),
-        transferCutoffs.nextMillis(waits.nextMillis(latestMillis)));
+        transferCutoffs.nextMillis(decisions.nextMillis(latestMillis)));
   }
 
   /** Trades between READY, or a bid's LOCKED, and their outcome. */

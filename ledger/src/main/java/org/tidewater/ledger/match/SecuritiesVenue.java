@@ -25,7 +25,6 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
-import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
@@ -88,7 +87,7 @@ public final class SecuritiesVenue implements Venue {
     if (isWanted(offer)) {
       toCash.send(new Message.Wanted(expect.hash()));
     }
-    OpenRecord early = matcher.waiting(expect.hash());
+    OpenRecord early = matcher.waitingBeside(offer);
     if (early != null) {
       Decision marks = matcher.stopWaiting(early);
       if (expect.tag().isPresent()) {
@@ -101,7 +100,7 @@ public final class SecuritiesVenue implements Venue {
   }
 
   private void lock(OpenRecord payment, HashLock hash, Tag tag, Proof proof) {
-    OpenRecord offer = matcher.offer(hash);
+    OpenRecord offer = matcher.offerFor(payment);
     if (offer != null
         && isCurrent(payment)
         && matcher.fits(offer, payment)
@@ -130,7 +129,7 @@ public final class SecuritiesVenue implements Venue {
         && toCash.isRemote()
         && lock.kind() == Kind.TRADE
         && isCurrent(lock)
-        && matcher.waiting(lock.hash()) == null) {
+        && matcher.waitingBeside(lock) == null) {
       matcher.keepWaiting(lock, Stage.WAITING, tag, proof, context.nowMillis() + graceMillis);
     } else {
       down.refund(lock);
@@ -210,7 +209,7 @@ public final class SecuritiesVenue implements Venue {
 
   @Override
   public VenueLookahead lookahead(HoldingLookahead holdings, int mostMessages) {
-    return new VenueLookahead(Tree.SECURITIES, relay, matcher, holdings, mostMessages);
+    return new VenueLookahead(relay, matcher, null, holdings, mostMessages);
   }
 
   @Override

@@ -18,6 +18,7 @@ import org.tidewater.ledger.context.Sweep;
 import org.tidewater.ledger.context.Sweeps;
 import org.tidewater.ledger.matching.Listing.State;
 import org.tidewater.ledger.table.Damage;
+import org.tidewater.ledger.table.Digests;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Index;
 import org.tidewater.ledger.table.Rows;
@@ -285,7 +286,15 @@ final class Listings {
 
   long touch(int party) {
     int slot = slotOfListing(party);
-    return slot == Rows.NONE ? 0 : rows.touch(slot);
+    return slot == Rows.NONE ? 0 : rows.touch(slot) + sweeps.touch(slot);
+  }
+
+  void noteId(int party, Digests ids) {
+    int slot = slotOfListing(party);
+    if (slot != Rows.NONE) {
+      ids.add(
+          Unfiled.digestOf(context.salt(), Listing.pair(rows, slot), Listing.commonId(rows, slot)));
+    }
   }
 
   long touchFree(int count) {

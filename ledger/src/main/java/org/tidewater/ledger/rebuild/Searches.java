@@ -256,6 +256,7 @@ public final class Searches {
         .forEach(one -> link.send(atParent(one.seek())));
   }
 
+  /** A seller of vouchers asks again once its cash has shown it the amount. */
   private void begin(LedgerName asker, Message.Seek seek) {
     if (under(seek.hash()).stream()
         .anyMatch(one ->
@@ -369,21 +370,22 @@ public final class Searches {
     return under(hash).stream().anyMatch(one -> isOwn(one) && one.awaitsParent());
   }
 
-  /** Those who own up to that side of the trade under this hash. */
+  /**
+   * Those who own up to that side of the trade under this hash. A buyer's cash is right to within a
+   * tolerance, but one who cannot tell the size of a part names the whole quantity.
+   */
   List<Seeker> seekers(HashLock hash, Direction direction) {
     return under(hash).stream()
-        .filter(one -> one.seek().direction() == direction && !guessesAmount(one.seek()))
+        .filter(one -> one.seek().direction() == direction)
+        .filter(one ->
+            one.seek().leg().tree() == Tree.CASH
+                || one.seek().knows() == Message.Seek.Knows.HASH_AND_AMOUNT)
         .map(one ->
             new Seeker(
                 isOwn(one) ? HolderCode.OWN : HolderCode.of(one.asker()),
                 one.seek().leg(),
                 one.seek().knows() == Message.Seek.Knows.HASH_AND_AMOUNT))
         .toList();
-  }
-
-  /** A seller of vouchers asks again once its cash has shown it the amount. */
-  private static boolean guessesAmount(Message.Seek seek) {
-    return seek.knows() == Message.Seek.Knows.HASH && Vouchers.isOne(seek.leg().asset());
   }
 
   private void sendIfOpen(LedgerName neighbour, Message message) {
@@ -425,12 +427,14 @@ public final class Searches {
         .orElse(null);
   }
 
-  /** A buyer by name may have paid another amount than its own, even if it has found its hash. A seller of vouchers knows only the hash. */
+  /** A buyer by name may have paid another amount than its own, even if it has found its hash. */
   private static boolean isLike(Settlement leg, Message.Seek seek) {
     boolean isPrice = leg.kind() == Kind.TRADE && leg.isDebit() && leg.leg().tree() == Tree.CASH;
     return leg.direction() == seek.direction()
         && leg.leg().asset().equals(seek.leg().asset())
-        && (isPrice || Vouchers.isOne(leg.leg().asset()) || !seek.knowsHash() || leg.leg().equals(seek.leg()));
+        && (isPrice
+            || seek.knows() != Message.Seek.Knows.HASH_AND_AMOUNT
+            || leg.leg().equals(seek.leg()));
   }
 
   private static Message.Seek atParent(Message.Seek seek) {

@@ -101,6 +101,7 @@ public final class Store implements Closeable {
                 snapshots,
                 diskWork,
                 ports.disk(),
+                ports.background().newBehind(),
                 new Salt(ports.randomness().stream("salt/" + replica.name()).nextLong()));
         replicas.put(replica.name(), store);
       }

@@ -28,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.json.PartialSettings;
 import org.tidewater.api.json.PauseSettings;
 import tools.jackson.databind.JsonNode;
 
@@ -149,7 +150,8 @@ class OpenApiTypesTest {
       // A request's record has null for what is missing, so that the refusal can name the field.
       boolean isReply =
           schema.path("additionalProperties").asBoolean(false)
-              && record != PauseSettings.Setting.class;
+              && record != PauseSettings.Setting.class
+              && record != PartialSettings.Setting.class;
       if (isRequired
           && isReply
           && component.getAnnotatedType().isAnnotationPresent(Nullable.class)) {

@@ -62,6 +62,7 @@ final class NightShift {
 
   private final Map<LedgerName, Integer> waitedMillis = new HashMap<>();
   private final Set<Alarm> expected = EnumSet.copyOf(EXPECTED);
+  private Runnable chore = () -> {};
 
   NightShift(Simulation simulation, PaperTrail clients, boolean handsLegsDown) {
     this.handsLegsDown = handsLegsDown;
@@ -75,8 +76,15 @@ final class NightShift {
     expected.add(alarm);
   }
 
+  /** Something more to do on every round. */
+  void alsoDoes(Runnable work) {
+    chore = work;
+  }
+
   void workFor(long millis) {
     for (long left = millis; left > 0; left -= POLL_MILLIS) {
+      chore.run();
+
       cluster
           .topology()
           .names()
@@ -165,7 +173,7 @@ final class NightShift {
   void attendTo(BooleanSupplier isDone) {
     for (int waited = 0; !isDone.getAsBoolean(); waited += POLL_MILLIS) {
       if (waited > LIMIT_MILLIS) {
-        throw Promise.PROGRESS.broken("some claims never get a final answer");
+        throw Promise.PROGRESS.broken("some claims never get a final answer: " + troubles());
       }
       workFor(POLL_MILLIS);
     }
