@@ -1,7 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.protocol.value.Vouchers;
-
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -75,6 +73,7 @@ import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.ledger.view.Scan;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Vouchers;
 
 /**
  * One ledger's whole state. The same commands at the same logged times give the same state, byte
@@ -330,7 +329,8 @@ public final class Ledger implements StateMachine {
   private @Nullable Refusal whyInDoubt(BalanceQuery query) {
     Refusal refusal = parts.rebuild.whyUnreadable(query.account(), query::covers);
     boolean isOfVouchers = query.asset() != null && Vouchers.isOne(query.asset());
-    return (refusal == null || isOfVouchers) && parts.actions.mayLackVouchers(query.account(), query::covers)
+    return (refusal == null || isOfVouchers)
+            && parts.actions.mayLackVouchers(query.account(), query::covers)
         ? Refusal.PROCEEDS_TO_COME
         : refusal;
   }

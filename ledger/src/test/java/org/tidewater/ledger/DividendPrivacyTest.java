@@ -1,26 +1,26 @@
 package org.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.protocol.value.ActionId;
-import org.tidewater.ledger.view.ActionView;
-import java.util.ArrayList;
-import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.ledger.command.Command;
-import java.util.function.Consumer;
-import org.tidewater.ledger.command.CorporateAction;
-import java.util.HexFormat;
-import java.util.List;
-import org.tidewater.protocol.message.Message;
-import org.tidewater.protocol.message.MessageCodec;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
+
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CorporateAction;
+import org.tidewater.ledger.view.ActionView;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.MessageCodec;
+import org.tidewater.protocol.value.ActionId;
+import org.tidewater.protocol.wire.ByteWriter;
 
 /** What a dividend shows outside alpha depends on its omnibus alone. */
 class DividendPrivacyTest {

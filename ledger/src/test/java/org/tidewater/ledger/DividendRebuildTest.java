@@ -1,39 +1,38 @@
 package org.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.protocol.value.ActionStage;
-import org.tidewater.ledger.view.ActionView;
-import org.tidewater.ledger.view.Alarm;
-import org.tidewater.protocol.value.Amount;
-import java.util.ArrayList;
-import org.tidewater.ledger.view.Balances;
-import org.junit.jupiter.api.BeforeEach;
-import org.tidewater.ledger.command.Clearing;
-import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.command.CorporateAction;
-import org.tidewater.protocol.value.Direction;
-import org.tidewater.protocol.value.LedgerName;
-import java.util.List;
-import java.util.Map;
-import org.tidewater.protocol.message.Message;
-import org.tidewater.ledger.command.Order;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.tidewater.ledger.command.Refusal;
-import org.tidewater.ledger.command.Revision;
-import org.tidewater.protocol.value.Seal;
-import org.tidewater.ledger.command.Status;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.tidewater.ledger.command.Testimony;
-import org.tidewater.protocol.value.Tree;
-
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CorporateAction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Testimony;
+import org.tidewater.ledger.view.ActionView;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.ledger.view.Balances;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.ActionStage;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Seal;
+import org.tidewater.protocol.value.Tree;
 
 /** Ledgers go back from every step of a dividend to every earlier one. */
 class DividendRebuildTest extends ActionFixture {
@@ -84,8 +83,21 @@ class DividendRebuildTest extends ActionFixture {
     List<Object[]> all = new ArrayList<>();
     for (String lost :
         List.of(
-            "M", "C", "cust1", "bank1", "alpha", "fund1", "payer", "M cust1", "cust1 alpha", "alpha fund1",
-            "M payer", "M C", "C bank1 alpha", "M cust1 alpha", "M C cust1 bank1 alpha")) {
+            "M",
+            "C",
+            "cust1",
+            "bank1",
+            "alpha",
+            "fund1",
+            "payer",
+            "M cust1",
+            "cust1 alpha",
+            "alpha fund1",
+            "M payer",
+            "M C",
+            "C bank1 alpha",
+            "M cust1 alpha",
+            "M C cust1 bank1 alpha")) {
       for (Step from : List.of(Step.FUNDED, Step.RECORDED, Step.VOUCHERS_CREDITED)) {
         for (Step until : List.of(Step.RECORDED, Step.PAID)) {
           if (from.compareTo(until) < 0) {
@@ -111,7 +123,11 @@ class DividendRebuildTest extends ActionFixture {
     List<String> victims = List.of(lost.split(" "));
     rebuildAsFarAsPossible(victims);
     for (String root : List.of("C", "M")) {
-      net.ledgers.get(root).rebuild().held().forEach(held -> net.apply(root, new Clearing.Decide(held.hash(), held.saidSettled())));
+      net.ledgers
+          .get(root)
+          .rebuild()
+          .held()
+          .forEach(held -> net.apply(root, new Clearing.Decide(held.hash(), held.saidSettled())));
       askAgain(victims);
     }
     followTheRunbook(victims);
@@ -149,7 +165,8 @@ class DividendRebuildTest extends ActionFixture {
       boolean isCash = hop.startsWith("C") || hop.startsWith("bank");
       net.apply(
           hop.split(" ", -1)[0],
-          new Clearing.Allocate(sale.first.hash(), null, isCash ? Direction.IN : Direction.OUT, omnibus));
+          new Clearing.Allocate(
+              sale.first.hash(), null, isCash ? Direction.IN : Direction.OUT, omnibus));
       net.run();
     }
     net.apply(sale.ledger, new Clearing.Allocate(sale.first.hash(), null, MAIN));
@@ -203,7 +220,8 @@ class DividendRebuildTest extends ActionFixture {
     net.hold(hop -> hop.message() instanceof Message.Proceeds);
     List.of("fund1", "fund2", "bank1", "cust1").forEach(witness -> hear("alpha", witness));
     net.pass(500);
-    assertThat(read("alpha", null, VOUCHER)).isEqualTo(new Balances.Refused(Refusal.PROCEEDS_TO_COME));
+    assertThat(read("alpha", null, VOUCHER))
+        .isEqualTo(new Balances.Refused(Refusal.PROCEEDS_TO_COME));
     net.release();
     assertThat(held("alpha", null, VOUCHER)).isEqualTo(370);
   }
@@ -239,7 +257,10 @@ class DividendRebuildTest extends ActionFixture {
   @Test
   void restoredBooksPayTheirAccountsAgainAndOnlyOnce() {
     net.fund("beta", SHARE, 10);
-    net.hold(hop -> hop.to().equals("beta") && hop.message() instanceof Message.Settled settled && settled.tree() == Tree.CASH);
+    net.hold(hop ->
+        hop.to().equals("beta")
+            && hop.message() instanceof Message.Settled settled
+            && settled.tree() == Tree.CASH);
     announce();
     payAndWait();
     net.afterEach =

@@ -233,7 +233,8 @@ class DividendTest extends ActionFixture {
     assertThat(view("M").waitsFor()).isEqualTo(ActionView.Wait.APPROVAL);
 
     long refusal = net.ledgers.get("M").lastRefusal(CLIENT);
-    assertThat(net.apply("M", new CorporateAction.Tried(CLIENT, refusal, early.word()))).isEqualTo(Result.DONE);
+    assertThat(net.apply("M", new CorporateAction.Tried(CLIENT, refusal, early.word())))
+        .isEqualTo(Result.DONE);
     assertThat(net.apply("M", early)).isEqualTo(Result.DONE);
   }
 

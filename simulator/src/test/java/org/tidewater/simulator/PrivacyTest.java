@@ -1,12 +1,5 @@
 package org.tidewater.simulator;
 
-import org.tidewater.protocol.value.ActionId;
-import org.tidewater.protocol.value.ActionTerms;
-import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.command.CorporateAction;
-import org.tidewater.simulator.layout.Layout;
-import org.tidewater.simulator.layout.TopologyBuilder;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.simulator.layout.TopologyBuilder.CASH;
 import static org.tidewater.simulator.layout.TopologyBuilder.SHARES;
@@ -28,7 +21,9 @@ import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CommonId;
+import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.CredentialName;
 import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Order;
@@ -36,6 +31,8 @@ import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
+import org.tidewater.protocol.value.ActionId;
+import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
@@ -54,6 +51,8 @@ import org.tidewater.simulator.client.DealSide;
 import org.tidewater.simulator.client.Introductions;
 import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.fault.Fault;
+import org.tidewater.simulator.layout.Layout;
+import org.tidewater.simulator.layout.TopologyBuilder;
 import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.Scheduler;
 import org.tidewater.simulator.world.SimulatedMachine;
@@ -135,16 +134,21 @@ class PrivacyTest {
   @Test
   void norDoesADividend() {
     List<String> plain = outside(withPayingLedger(), sim -> payDividend(sim, new Inside(1, 1), 0));
-    assertThat(firstDifference(plain, outside(withPayingLedger(), sim -> payDividend(sim, new Inside(7, 3), 2_500)))).isEmpty();
+    assertThat(
+            firstDifference(
+                plain,
+                outside(withPayingLedger(), sim -> payDividend(sim, new Inside(7, 3), 2_500))))
+        .isEmpty();
   }
 
   private static void payDividend(Simulation sim, Inside inside, int emptyAccounts) {
-    
+
     AccountPath agent = new AccountPath("paying-agent");
     LedgerName depository = sim.ledger(TopologyBuilder.DEPOSITORY);
     prepare(sim, inside);
     sim.open(Map.of(sim.ledger("payer"), List.of(agent)));
-    sim.fund(List.of(DealSide.of(sim.ledger("payer"), Split.of(CASH, new Amount(50_000_000), agent))));
+    sim.fund(
+        List.of(DealSide.of(sim.ledger("payer"), Split.of(CASH, new Amount(50_000_000), agent))));
     sim.clients()
         .submit(
             ALICE,
@@ -155,8 +159,20 @@ class PrivacyTest {
     sim.clients().stopFollowing(); // The ledgers now instruct too.
     long recordMillis = sim.deadlineIn(15_000).epochMillis();
     ActionId id = ActionId.of("DIV-1");
-    var terms = new ActionTerms(id, ActionTerms.Type.DIVIDEND, SHARES, CASH, 1_237, 1_000, recordMillis, recordMillis, 0);
-    sim.clients().submit(depository, List.of(new CorporateAction.Announce(terms, sim.ledger("payer"))), _ -> {});
+    var terms =
+        new ActionTerms(
+            id,
+            ActionTerms.Type.DIVIDEND,
+            SHARES,
+            CASH,
+            1_237,
+            1_000,
+            recordMillis,
+            recordMillis,
+            0);
+    sim.clients()
+        .submit(
+            depository, List.of(new CorporateAction.Announce(terms, sim.ledger("payer"))), _ -> {});
     sim.runFor(16_000);
     sim.clients().submit(depository, List.of(new CorporateAction.Pay(id, 13_607_000)), _ -> {});
     for (int reads = 0; reads < 20; reads++) {
@@ -217,7 +233,8 @@ class PrivacyTest {
 
   private static Simulation withPayingLedger() {
     TopologyBuilder sketch = TopologyBuilder.ofInstitutions("alice", "bob");
-    return new Simulation(Layout.of(sketch.institution("payer", TopologyBuilder.DEPOSITORY, "bob-bank")), 1);
+    return new Simulation(
+        Layout.of(sketch.institution("payer", TopologyBuilder.DEPOSITORY, "bob-bank")), 1);
   }
 
   private static List<String> outside(Simulation sim, Consumer<Simulation> story) {

@@ -40,7 +40,8 @@ public sealed interface CorporateAction extends Command.Request {
    *
    * @param afterRefusal as in {@link Command.Instruct}
    */
-  record Tried(ClientId client, long afterRefusal, CorporateAction word) implements CorporateAction {
+  record Tried(ClientId client, long afterRefusal, CorporateAction word)
+      implements CorporateAction {
     public Tried {
       if (word instanceof Tried) {
         throw new IllegalArgumentException("a request has one sender");
@@ -88,7 +89,9 @@ public sealed interface CorporateAction extends Command.Request {
 
   static CorporateAction read(ByteReader in) {
     int tag = in.readByte();
-    return tag == TRIED ? new Tried(ClientId.read(in), in.readLong(), read(in.readByte(), in)) : read(tag, in);
+    return tag == TRIED
+        ? new Tried(ClientId.read(in), in.readLong(), read(in.readByte(), in))
+        : read(tag, in);
   }
 
   private static CorporateAction read(int tag, ByteReader in) {

@@ -228,7 +228,8 @@ public enum Refusal {
   TOO_MANY_ACTIONS("the depository keeps at most 10,000 corporate actions"),
   NOT_RECORDED("the depository has yet to record this action, so its total is not known"),
   WRONG_TOTAL("nothing was paid: the proceeds come to another total"),
-  ACTION_WAS_REFUSED("nothing changed: when you last sent this, it was refused; to try again, send after_refusal"),
+  ACTION_WAS_REFUSED(
+      "nothing changed: when you last sent this, it was refused; to try again, send after_refusal"),
   ACTION_PAID("the depository has begun to pay this action"),
   ACTION_WITHDRAWN("this corporate action has been withdrawn"),
   PAYOUT_NOT_HELD("nothing puts these positions in doubt, or they have been paid"),

@@ -4,19 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.context.Context;
@@ -30,7 +23,6 @@ import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.HashLock;
-import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
@@ -46,7 +38,6 @@ import org.tidewater.protocol.wire.ByteWriter;
  * settle once or not at all, and a rebuild finds them as it finds any other.
  */
 final class Collector {
-  
 
   /** In minor units. */
   static final long LOT = 1_000_000;
@@ -69,8 +60,6 @@ final class Collector {
   private final OwnInstructions instructions;
   private final Map<HashLock, Asking> asking = new TreeMap<>();
 
-  
-
   private long sellsFromMillis;
 
   /** Each kind is numbered apart, since a lock's via follows from its reference. */
@@ -81,7 +70,9 @@ final class Collector {
       Book book,
       Rebuild rebuild,
       Notices notices,
-      Till till, Sales sales, OwnInstructions instructions) {
+      Till till,
+      Sales sales,
+      OwnInstructions instructions) {
     this.sales = sales;
     this.context = context;
     this.book = book;
@@ -101,7 +92,8 @@ final class Collector {
     asking.keySet().removeIf(hash -> !instructions.isOpen(hash, true));
     boolean isAsking = context.config().isFund() ? collect(due) : sell(due);
     long nowMillis = context.nowMillis();
-    long retryMillis = nowMillis < sellsFromMillis ? sellsFromMillis : nowMillis + FIRST_REPEAT_MILLIS;
+    long retryMillis =
+        nowMillis < sellsFromMillis ? sellsFromMillis : nowMillis + FIRST_REPEAT_MILLIS;
     long nextMillis = isAsking ? Timers.NEVER : retryMillis;
     Link parent = requireNonNull(notices.parent());
     asking.replaceAll((_, one) -> one.nextMillis() <= nowMillis ? repeat(one, parent) : one);
@@ -171,7 +163,8 @@ final class Collector {
             Scope.NETWORK,
             0,
             null);
-    return sales.isUnmade(vouchers) && ask("sale", order, sales.nextSecret(vouchers.asset()), vouchers);
+    return sales.isUnmade(vouchers)
+        && ask("sale", order, sales.nextSecret(vouchers.asset()), vouchers);
   }
 
   /** At a fund. False if a transfer is needed, and cannot start yet. */
@@ -211,13 +204,13 @@ final class Collector {
     return hasStarted;
   }
 
-  private boolean start(
-      String kind, Order.Settle order, @Nullable Secret secret, HashLock hash) {
+  private boolean start(String kind, Order.Settle order, @Nullable Secret secret, HashLock hash) {
     ByteWriter subject = new ByteWriter().writeString("entropy").writeLong(context.nowMillis());
     hash.write(subject);
     long entropy = context.seals().derive(subject, context.hasher()).word0();
     Reference reference = new Reference(kind + "-" + started.merge(kind, 1L, Long::sum));
-    return instructions.start(new Command.Instruct(OwnInstructions.CLIENT, reference, order, secret, entropy), hash);
+    return instructions.start(
+        new Command.Instruct(OwnInstructions.CLIENT, reference, order, secret, entropy), hash);
   }
 
   /** At the paying ledger. It has no tag, so it locks nothing until the seller has. */
@@ -279,8 +272,9 @@ final class Collector {
 
   void write(ByteWriter out) {
     out.writeLong(sellsFromMillis)
-.writeList(started.entrySet(), (one, _) -> out.writeString(one.getKey()).writeLong(one.getValue()))
-.writeList(
+        .writeList(
+            started.entrySet(), (one, _) -> out.writeString(one.getKey()).writeLong(one.getValue()))
+        .writeList(
             asking.values(),
             (one, _) -> {
               MessageCodec.write(one.ticket(), out);

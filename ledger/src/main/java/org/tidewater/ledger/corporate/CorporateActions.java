@@ -87,7 +87,8 @@ public final class CorporateActions implements RecordDates {
     payout = new Payout(context, book, register, notices, till, certainty);
     sales = new Sales(context, book, rebuild, till);
     collector = new Collector(context, book, rebuild, notices, till, sales, instructions);
-    fundPayments = new FundPayments(context, book, rebuild, register, notices, till, collector, sales);
+    fundPayments =
+        new FundPayments(context, book, rebuild, register, notices, till, collector, sales);
     claims = new MarketClaims(context, register, instructions);
     corrections = new Corrections(book, register, payout);
     reader = new ActionReader(context, book, register, notices, depository, payout, till);
@@ -100,7 +101,9 @@ public final class CorporateActions implements RecordDates {
 
   /** The answer to a request that would change nothing, or null. */
   public @Nullable Result judge(CorporateAction request) {
-    boolean isAnyones = request.word() instanceof CorporateAction.Correct || request.word() instanceof CorporateAction.Confirm;
+    boolean isAnyones =
+        request.word() instanceof CorporateAction.Correct
+            || request.word() instanceof CorporateAction.Confirm;
     if (!isAnyones && context.config().role() != Role.DEPOSITORY) {
       return new Result.Refused(Refusal.NOT_THE_DEPOSITORY, Field.NONE);
     }
@@ -245,7 +248,7 @@ public final class CorporateActions implements RecordDates {
 
   private void noteInSuspense(HashLock hash) {
     if (till.isOpen() && !context.config().role().isHub()) {
- sales.noteInSuspense(hash);
+      sales.noteInSuspense(hash);
       wake();
     }
   }

@@ -30,7 +30,8 @@ record MarketClaims(Context context, Register register, OwnInstructions instruct
             : null;
     if (origin != null && trade != null && isCum(terms, trade, isAfterRecord) == isAfterRecord) {
       // A trade in parts may settle several of them on the wrong side.
-      ActionView.MarketClaim earlier = one.claims.get(Distribution.keyOf(origin.client(), origin.reference()) + account.path());
+      ActionView.MarketClaim earlier =
+          one.claims.get(Distribution.keyOf(origin.client(), origin.reference()) + account.path());
       long quantity = Math.abs(amount) + (earlier == null ? 0 : earlier.quantity());
       var claim =
           new ActionView.MarketClaim(

@@ -1,32 +1,32 @@
 package org.tidewater.ledger.corporate;
 
-import org.tidewater.ledger.link.Link;
-import org.jspecify.annotations.Nullable;
-
 import static java.util.Objects.requireNonNull;
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.ledger.book.Book;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.ledger.book.Cause;
-import org.tidewater.ledger.command.Clearing;
-import org.tidewater.ledger.context.Context;
-import org.tidewater.protocol.value.Direction;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.book.Cause;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.rebuild.Rebuild;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
-import java.util.List;
-import java.util.Map;
-import org.tidewater.protocol.message.Message;
-import org.tidewater.ledger.rebuild.Rebuild;
-import org.tidewater.ledger.command.Result;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
-import org.tidewater.ledger.command.Settlement;
-import java.util.TreeMap;
 import org.tidewater.protocol.value.Vouchers;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Names each sale of vouchers, and finds those that lost books had made. No desk has a paper for
@@ -77,7 +77,7 @@ final class Sales {
   /** False while lost books may have made the next sale already, for whatever amount. */
   boolean isUnmade(Leg vouchers) {
     HashLock hash = context.hasher().hash(nextSecret(vouchers.asset()));
-    
+
     Message.Seek seek = seekOf(hash, Direction.OUT, vouchers, Message.Seek.Knows.HASH);
     recogniseNext(vouchers.asset());
     if (strays.containsKey(hash) || !isAnswered(seek)) {
@@ -87,7 +87,8 @@ final class Sales {
     return true;
   }
 
-  private static Message.Seek seekOf(HashLock hash, Direction direction, Leg leg, Message.Seek.Knows knows) {
+  private static Message.Seek seekOf(
+      HashLock hash, Direction direction, Leg leg, Message.Seek.Knows knows) {
     return new Message.Seek(hash, direction, leg, Scope.NETWORK, /* isPatient= */ true, knows);
   }
 
@@ -121,11 +122,18 @@ final class Sales {
   /** Books the trades in vouchers that are in suspense. False while a leg is sought or unfunded. */
   boolean placeStrays(List<Distribution> open) {
     if (rebuild.suspense().wasEverUsed()) {
-      open.stream().map(one -> one.terms().currency()).distinct().map(Vouchers::of).forEach(this::recogniseNext);
+      open.stream()
+          .map(one -> one.terms().currency())
+          .distinct()
+          .map(Vouchers::of)
+          .forEach(this::recogniseNext);
     }
     for (HashLock hash : List.copyOf(strays.keySet())) {
       Stray stray = requireNonNull(strays.get(hash));
-      Leg cash = new Leg(requireNonNull(Vouchers.currencyOf(stray.vouchers().asset())), stray.vouchers().amount());
+      Leg cash =
+          new Leg(
+              requireNonNull(Vouchers.currencyOf(stray.vouchers().asset())),
+              stray.vouchers().amount());
       Message.Seek.Knows all = Message.Seek.Knows.HASH_AND_AMOUNT;
       List<Message.Seek> seeks =
           List.of(
@@ -136,7 +144,12 @@ final class Sales {
         isWhole &= isHere(seek) || isAnswered(seek);
       }
       boolean isPlaced =
-          place(hash, leg -> Vouchers.isOne(leg.leg().asset()) == leg.isDebit() ? till.incomePath() : PAYING_AGENT);
+          place(
+              hash,
+              leg ->
+                  Vouchers.isOne(leg.leg().asset()) == leg.isDebit()
+                      ? till.incomePath()
+                      : PAYING_AGENT);
       if (isWhole && isPlaced) {
         seeks.forEach(rebuild.searches()::forget);
         strays.remove(hash);

@@ -76,7 +76,8 @@ public record Dispatch(
           new Result.Refused(Refusal.FORBIDDEN, Field.NONE);
       case Command.Restrict restrict -> restrict(restrict);
       case Clearing word -> rebuild.clear(word);
-      case CorporateAction word -> refusals.guard(word, actions.judge(word), () -> actions.apply(word));
+      case CorporateAction word ->
+          refusals.guard(word, actions.judge(word), () -> actions.apply(word));
       case Command.RaiseLimit raise -> context.raiseLimit(raise.limit(), raise.value());
       case Command.SetPause change -> allocator.pauses().policies().change(change, book);
       case Command.SetPartials change -> partials.change(change);

@@ -1,7 +1,5 @@
 package org.tidewater.ledger.intake;
 
-import org.tidewater.ledger.command.CorporateAction;
-
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -14,6 +12,7 @@ import org.tidewater.ledger.command.Carding;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.OrderCodec;
@@ -38,7 +37,8 @@ public final class PastRefusals {
       new Result.Refused(Refusal.REVOCATION_WAS_REFUSED, Field.NONE);
   private static final Result.Refused CARD_REFUSED =
       new Result.Refused(Refusal.CARD_WAS_REFUSED, Field.NONE);
-  private static final Result.Refused ACTION_REFUSED = new Result.Refused(Refusal.ACTION_WAS_REFUSED, Field.NONE);
+  private static final Result.Refused ACTION_REFUSED =
+      new Result.Refused(Refusal.ACTION_WAS_REFUSED, Field.NONE);
   private static final Set<Refusal> CONFLICTS =
       Set.of(
           Refusal.CARD_CONFLICT,

@@ -1,7 +1,5 @@
 package org.tidewater.ledger.rebuild;
 
-import org.tidewater.protocol.value.Vouchers;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
@@ -30,6 +28,7 @@ import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Vouchers;
 
 /** Works out from the {@link Evidence} what has settled, whose it is, and what nobody can know. */
 final class Inference {

@@ -1,7 +1,5 @@
 package org.tidewater.ledger.rebuild;
 
-import org.tidewater.protocol.value.Vouchers;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -39,6 +37,7 @@ import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Vouchers;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -261,7 +260,8 @@ public final class Searches {
     if (under(seek.hash()).stream()
         .anyMatch(one ->
             one.asker().equals(asker)
-                && (isOwn(one) && !Vouchers.isOne(seek.leg().asset()) ? keyOf(one.seek()).equals(keyOf(seek))
+                && (isOwn(one) && !Vouchers.isOne(seek.leg().asset())
+                    ? keyOf(one.seek()).equals(keyOf(seek))
                     : one.seek().equals(seek)))) {
       return;
     }

@@ -1,36 +1,35 @@
 package org.tidewater.simulator.oracle;
 
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.protocol.value.ActionId;
-import org.tidewater.protocol.value.ActionTerms;
-import org.tidewater.ledger.view.ActionView;
-import org.tidewater.replica.answer.Answer;
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.ledger.view.BalanceQuery;
-import org.tidewater.ledger.view.Balances;
-import org.tidewater.simulator.layout.Cluster;
-import java.util.function.Consumer;
-import org.tidewater.simulator.world.Dice;
 import java.util.HashMap;
-import org.tidewater.ledger.config.LedgerConfig;
-import org.tidewater.protocol.value.LedgerName;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.tidewater.ledger.config.Role;
 import java.util.Set;
-import org.tidewater.simulator.world.SimulatedMachine;
-import org.tidewater.network.topology.Topology;
-import org.tidewater.protocol.value.Tree;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.view.ActionView;
+import org.tidewater.ledger.view.BalanceQuery;
+import org.tidewater.ledger.view.Balances;
+import org.tidewater.network.topology.Topology;
+import org.tidewater.protocol.value.ActionId;
+import org.tidewater.protocol.value.ActionTerms;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.value.Vouchers;
-
+import org.tidewater.replica.answer.Answer;
+import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.oracle.RebuildJudge.Paper;
+import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.SimulatedMachine;
 import org.tidewater.simulator.world.Violation.Promise;
 
 /**
- * Nothing is paid twice or lost. No desk spends the currency of the dividends, so every account must
- * end with just what its replayed positions earn.
+ * Nothing is paid twice or lost. No desk spends the currency of the dividends, so every account
+ * must end with just what its replayed positions earn.
  */
 public final class DividendJudge {
   public static final Asset CURRENCY = Asset.of("EUR");
@@ -63,12 +62,15 @@ public final class DividendJudge {
     return rulings.containsKey(new At(ledger, id));
   }
 
-  public List<Map<AccountPath, Long>> positions(LedgerName ledger, ActionTerms terms, List<Paper> papers) {
+  public List<Map<AccountPath, Long>> positions(
+      LedgerName ledger, ActionTerms terms, List<Paper> papers) {
     Map<AccountPath, Long> ruled = rulings.get(new At(ledger, terms.id()));
     return ruled != null ? List.of(ruled) : entitlements.replay(ledger, terms, papers);
   }
 
-  /** {@code paid} are the actions that were not withdrawn, and {@code funding} what the agent had. */
+  /**
+   * {@code paid} are the actions that were not withdrawn, and {@code funding} what the agent had.
+   */
   public void judge(List<ActionTerms> paid, List<Paper> papers, LedgerName payer, long funding) {
     Topology topology = cluster.topology();
     long bought = 0;
@@ -95,15 +97,18 @@ public final class DividendJudge {
     long vouchers = ownBalances(payer, VOUCHER).getOrDefault(AGENT, 0L);
     if (cash != funding - bought || vouchers != bought) {
       throw Promise.PROCEEDS.broken(
-          "institutions have %d, but the agent paid %d for %d vouchers".formatted(bought, funding - cash, vouchers));
+          "institutions have %d, but the agent paid %d for %d vouchers"
+              .formatted(bought, funding - cash, vouchers));
     }
   }
 
-  private List<Map<AccountPath, Long>> earnings(LedgerName ledger, List<ActionTerms> paid, List<Paper> papers) {
+  private List<Map<AccountPath, Long>> earnings(
+      LedgerName ledger, List<ActionTerms> paid, List<Paper> papers) {
     List<Map<AccountPath, Long>> sums = List.of(Map.of());
     for (ActionTerms terms : paid) {
       List<Map<AccountPath, Long>> answers = positions(ledger, terms, papers);
-      sums = sums.stream().flatMap(sum -> answers.stream().map(one -> plus(sum, terms, one))).toList();
+      sums =
+          sums.stream().flatMap(sum -> answers.stream().map(one -> plus(sum, terms, one))).toList();
     }
     return sums;
   }
@@ -130,7 +135,10 @@ public final class DividendJudge {
 
   private Map<AccountPath, Long> ownBalances(LedgerName ledger, Asset asset) {
     Balances read =
-        cluster.books(ledger).allBalances(new BalanceQuery(null, null, asset, AccountPath.MAX_SEGMENTS, null, 1)).get();
+        cluster
+            .books(ledger)
+            .allBalances(new BalanceQuery(null, null, asset, AccountPath.MAX_SEGMENTS, null, 1))
+            .get();
     if (!(read instanceof Balances.Page page)) {
       throw Promise.PROCEEDS.broken(ledger + " answers " + read);
     }
@@ -151,9 +159,12 @@ public final class DividendJudge {
         id,
         dice,
         above -> {
-          boolean pays = above.status() == ActionView.Status.DUE || above.status() == ActionView.Status.PAID;
+          boolean pays =
+              above.status() == ActionView.Status.DUE || above.status() == ActionView.Status.PAID;
           for (LedgerName child : cluster.topology().children(parent, Tree.SECURITIES)) {
-            if (pays && !above.unpaidChildren().contains(child) && !cluster.layout().config(child).isFund()) {
+            if (pays
+                && !above.unpaidChildren().contains(child)
+                && !cluster.layout().config(child).isFund()) {
               readFresh(child, id, dice, below -> demandProceeds(child, below));
             }
           }
@@ -161,9 +172,11 @@ public final class DividendJudge {
   }
 
   private static void demandProceeds(LedgerName child, ActionView view) {
-    boolean isDue = view.status() == ActionView.Status.DUE && view.waitsFor() != ActionView.Wait.PROCEEDS;
+    boolean isDue =
+        view.status() == ActionView.Status.DUE && view.waitsFor() != ActionView.Wait.PROCEEDS;
     if (!isDue && view.status() != ActionView.Status.PAID) {
-      throw Promise.FRESH_READS.broken(child + "'s parent had shown it paid, and then it read " + view);
+      throw Promise.FRESH_READS.broken(
+          child + "'s parent had shown it paid, and then it read " + view);
     }
   }
 

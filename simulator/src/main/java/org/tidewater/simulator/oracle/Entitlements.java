@@ -1,37 +1,39 @@
 package org.tidewater.simulator.oracle;
 
 import static java.util.Objects.requireNonNull;
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.protocol.value.ActionId;
-import org.tidewater.protocol.value.ActionTerms;
-import org.tidewater.ledger.view.ActionView;
+
 import java.util.ArrayList;
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.simulator.layout.Cluster;
 import java.util.Comparator;
-import org.tidewater.protocol.value.HashLock;
 import java.util.HashMap;
-import org.tidewater.replica.Host;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.posting.JournalLines;
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.ledger.LedgerReader;
-import java.util.List;
-import java.util.Map;
 import org.tidewater.ledger.posting.Postings;
+import org.tidewater.ledger.view.ActionView;
+import org.tidewater.protocol.value.ActionId;
+import org.tidewater.protocol.value.ActionTerms;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.Host;
 import org.tidewater.replica.Replica;
-import org.tidewater.simulator.world.SimulatedMachine;
-import java.util.TreeMap;
-
+import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.oracle.RebuildJudge.Paper;
+import org.tidewater.simulator.world.SimulatedMachine;
 
 /**
- * Replays who held what at a record time, from the desks' own papers. It takes from the ledgers only
- * which papers have settled, and each one's cut-off or the time of each move.
+ * Replays who held what at a record time, from the desks' own papers. It takes from the ledgers
+ * only which papers have settled, and each one's cut-off or the time of each move.
  */
 public final class Entitlements implements SimulatedMachine.Watcher {
-  /** By one ledger's own clock: when it first knew of an action, and about when it heard the record. */
+  /**
+   * By one ledger's own clock: when it first knew of an action, and about when it heard the record.
+   */
   private static final class Heard {
     long firstMillis;
     long announcedUntilMillis;
@@ -50,8 +52,6 @@ public final class Entitlements implements SimulatedMachine.Watcher {
     this.outcomes = outcomes;
     cluster.watch(this);
   }
-
-  
 
   public void follow(ActionId id) {
     followed.add(id);
@@ -83,18 +83,22 @@ public final class Entitlements implements SimulatedMachine.Watcher {
     }
   }
 
-  /** Whether that ledger may have booked something from after the record time before it knew of it. */
+  /**
+   * Whether that ledger may have booked something from after the record time before it knew of it.
+   */
   public boolean wasHeardLate(LedgerName ledger, ActionTerms terms) {
     Heard times = heard.get(new At(ledger, terms.id()));
     return times == null
-        || times.firstMillis + cluster.layout().ladder().furthestCutoffMillis() > terms.recordMillis();
+        || times.firstMillis + cluster.layout().ladder().furthestCutoffMillis()
+            > terms.recordMillis();
   }
 
   /**
-   * The positions of a ledger's accounts and omnibuses. There is more than one answer only if a slow
-   * clock shows a move before the record time, in the very turn in which the record was heard.
+   * The positions of a ledger's accounts and omnibuses. There is more than one answer only if a
+   * slow clock shows a move before the record time, in the very turn in which the record was heard.
    */
-  public List<Map<AccountPath, Long>> replay(LedgerName ledger, ActionTerms terms, List<Paper> papers) {
+  public List<Map<AccountPath, Long>> replay(
+      LedgerName ledger, ActionTerms terms, List<Paper> papers) {
     Map<HashLock, Long> cutoffs = cutoffsAt(ledger);
     Heard times = heard.getOrDefault(new At(ledger, terms.id()), new Heard());
     Map<AccountPath, Long> positions = new TreeMap<>();
@@ -123,7 +127,8 @@ public final class Entitlements implements SimulatedMachine.Watcher {
     return answers.reversed();
   }
 
-  private void add(Paper paper, LedgerName ledger, Asset security, Map<AccountPath, Long> positions) {
+  private void add(
+      Paper paper, LedgerName ledger, Asset security, Map<AccountPath, Long> positions) {
     outcomes.post(
         paper,
         null,
@@ -138,14 +143,13 @@ public final class Entitlements implements SimulatedMachine.Watcher {
     Map<HashLock, Long> cutoffs = new HashMap<>();
     Postings journal = cluster.books(ledger).postings();
     new JournalLines(journal.tape(), journal.checkpoints().getFirst())
-        .forEachRemaining(
-            line -> {
-              if (line instanceof JournalLine.Posting one && one.cause().proof() != null) {
-                cutoffs.put(
-                    requireNonNull(one.cause().proof()).hash(),
-                    requireNonNull(one.cause().receipt()).cutoff().epochMillis());
-              }
-            });
+        .forEachRemaining(line -> {
+          if (line instanceof JournalLine.Posting one && one.cause().proof() != null) {
+            cutoffs.put(
+                requireNonNull(one.cause().proof()).hash(),
+                requireNonNull(one.cause().receipt()).cutoff().epochMillis());
+          }
+        });
     return cutoffs;
   }
 }

@@ -1,8 +1,5 @@
 package org.tidewater.simulator.oracle;
 
-import org.tidewater.ledger.view.BalanceQuery;
-import org.tidewater.ledger.command.Refusal;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -13,8 +10,10 @@ import org.tidewater.ledger.audit.Auditor;
 import org.tidewater.ledger.audit.Heading;
 import org.tidewater.ledger.audit.ParentStatement;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.posting.StatementQuery;
 import org.tidewater.ledger.posting.StatementReader;
+import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.world.Violation.Promise;
@@ -55,7 +54,8 @@ final class JournalJudge {
 
   /** A rebuilt parent gives no statement of an omnibus until it has credited those again. */
   private static boolean owesVouchers(LedgerReader parent, LedgerName child) {
-    BalanceQuery query = new BalanceQuery(AccountPath.omnibusOf(child), null, DividendJudge.VOUCHER, 0, null, 1);
+    BalanceQuery query =
+        new BalanceQuery(AccountPath.omnibusOf(child), null, DividendJudge.VOUCHER, 0, null, 1);
     return parent.whyUnreadable(query) == Refusal.PROCEEDS_TO_COME;
   }
 

@@ -1,9 +1,6 @@
 package org.tidewater.simulator.oracle;
 
 import static java.util.Objects.requireNonNull;
-import org.tidewater.protocol.value.ActionId;
-import org.tidewater.protocol.value.ActionTerms;
-import org.tidewater.protocol.value.Vouchers;
 
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +11,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.ActionId;
+import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.Direction;
@@ -21,6 +20,7 @@ import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Vouchers;
 import org.tidewater.simulator.world.Violation.Promise;
 
 /** Each omnibus balance at each link position, worked out from the link's messages alone. */
@@ -78,7 +78,8 @@ final class Omnibuses {
           require(locks.remove(new Held(sent.to(), m.tree(), m.attempt(), m.direction())), sent);
       case Message.Settled m -> book(sent, m);
       case Message.Notice m -> actions.put(m.terms().id(), m.terms());
-      case Message.Proceeds m when m.secret().equals(Message.Proceeds.IN_VOUCHERS) -> credit(sent, m);
+      case Message.Proceeds m when m.secret().equals(Message.Proceeds.IN_VOUCHERS) ->
+          credit(sent, m);
       default -> {} // The rest move no value.
     }
   }
@@ -103,7 +104,8 @@ final class Omnibuses {
     Asset voucher = Vouchers.of(terms.currency());
     long earned = proceeds.position().units() * terms.numerator() / terms.denominator();
     assets.add(voucher);
-    history(sent.to(), voucher).put(sent.position(), balance(sent.to(), voucher, sent.position()) + earned);
+    history(sent.to(), voucher)
+        .put(sent.position(), balance(sent.to(), voucher, sent.position()) + earned);
   }
 
   private NavigableMap<Long, Long> history(LedgerName child, Asset asset) {

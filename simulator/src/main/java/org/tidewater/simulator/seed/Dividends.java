@@ -1,19 +1,19 @@
 package org.tidewater.simulator.seed;
 
-import org.tidewater.protocol.value.ActionStage;
-import org.tidewater.simulator.layout.Cluster;
-import org.tidewater.simulator.world.Dice;
-import org.tidewater.simulator.world.Draw;
-import org.tidewater.simulator.fault.Fault;
-import org.tidewater.simulator.layout.Layout;
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.simulator.oracle.LostReadsJudge;
-import org.tidewater.protocol.message.Message;
 import java.util.Optional;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.ActionStage;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.simulator.Simulation;
+import org.tidewater.simulator.fault.Fault;
+import org.tidewater.simulator.layout.Cluster;
+import org.tidewater.simulator.layout.Layout;
+import org.tidewater.simulator.oracle.LostReadsJudge;
 import org.tidewater.simulator.oracle.RebuildJudge;
 import org.tidewater.simulator.oracle.Sent;
-import org.tidewater.simulator.Simulation;
-import org.tidewater.protocol.value.Tree;
+import org.tidewater.simulator.world.Dice;
+import org.tidewater.simulator.world.Draw;
 
 /**
  * Desks trade, transfer and move across the record times and payments of a few dividends, under any
@@ -34,7 +34,9 @@ final class Dividends {
   Dividends(Dice dice) {
     this.dice = dice;
     Layout layout = RandomNetworks.drawWithPayingLedger(dice.fork("shape"));
-    simulation = new Simulation(dice.percent(Draw.KEEPERS, 50) ? layout.kept(false) : layout, dice.nextLong());
+    simulation =
+        new Simulation(
+            dice.percent(Draw.KEEPERS, 50) ? layout.kept(false) : layout, dice.nextLong());
     simulation.clients().stopFollowing();
     cluster = simulation.cluster();
     outcomes = new RebuildJudge(cluster, new LostReadsJudge(cluster, dice.fork("reads")));
@@ -55,7 +57,8 @@ final class Dividends {
     int busyMillis = (int) registrars.schedule() + AFTER_PAYMENT_MILLIS;
     for (int left = dice.between(60, 200); left > 0; left--) {
       simulation.after(dice.nextInt(busyMillis), deals::dealOnce);
-      simulation.after(busyMillis - dice.nextInt(2 * AFTER_PAYMENT_MILLIS), () -> read(anyLedger()));
+      simulation.after(
+          busyMillis - dice.nextInt(2 * AFTER_PAYMENT_MILLIS), () -> read(anyLedger()));
     }
     simulation.oracle().transcript().listen(this::delayProceeds);
     FaultSchedule faults = new FaultSchedule(simulation, dice.fork("nemesis"));
@@ -67,7 +70,8 @@ final class Dividends {
     simulation.runUntil("all is instructed", trail::isAnswered);
     var _ =
         cluster.pollUntil(
-            () -> cluster.isWhole() && trail.papers().stream().allMatch(outcomes::hasEnded), OUTCOMES_MILLIS);
+            () -> cluster.isWhole() && trail.papers().stream().allMatch(outcomes::hasEnded),
+            OUTCOMES_MILLIS);
     registrars.seeOut();
     simulation.heal();
     outcomes.judge(trail.papers());
@@ -92,7 +96,8 @@ final class Dividends {
     if (sent.message() instanceof Message.Notice notice
         && notice.stage() == ActionStage.RECORDED
         && dice.percent(20)) {
-      Fault cut = simulation.faults().cutOneWay(cluster.group(sent.from()), cluster.group(sent.to()));
+      Fault cut =
+          simulation.faults().cutOneWay(cluster.group(sent.from()), cluster.group(sent.to()));
       simulation.after(dice.anyScale(100, 6_000), cut::heal);
     } else if (sent.message() instanceof Message.Proceeds) {
       simulation.after(0, () -> read(sent.from()));

@@ -1,10 +1,5 @@
 package org.tidewater.simulator.seed;
 
-import org.tidewater.ledger.view.Alarm;
-import org.tidewater.simulator.oracle.DividendJudge;
-import org.jspecify.annotations.Nullable;
-import java.util.TreeMap;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -14,12 +9,15 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.posting.JournalLines;
 import org.tidewater.ledger.posting.Postings;
+import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.simulator.Simulation;
@@ -28,6 +26,7 @@ import org.tidewater.simulator.fault.FaultKind;
 import org.tidewater.simulator.fault.KeeperFaults;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.layout.Layout;
+import org.tidewater.simulator.oracle.DividendJudge;
 import org.tidewater.simulator.oracle.LostReadsJudge;
 import org.tidewater.simulator.oracle.RebuildJudge;
 import org.tidewater.simulator.world.Dice;
@@ -98,7 +97,11 @@ public final class LostBooks {
     this.dice = dice;
     again = dice.fork("again");
     Dice shape = dice.fork("shape");
-    Layout layout = (paysDividends ? RandomNetworks.drawWithPayingLedger(shape) : RandomNetworks.drawUnpacked(shape)).bookmarked();
+    Layout layout =
+        (paysDividends
+                ? RandomNetworks.drawWithPayingLedger(shape)
+                : RandomNetworks.drawUnpacked(shape))
+            .bookmarked();
     simulation = new Simulation(dice.nextBoolean() ? layout.kept(false) : layout, dice.nextLong());
     simulation.clients().stopFollowing();
     simulation.oracle().transcript().stop();
@@ -111,7 +114,8 @@ public final class LostBooks {
     oldRequests = new OldRequests(simulation, trail, dice.fork("old requests"));
     claims = new Claims(simulation, trail, judge, dice.fork("claims"));
     operators = new NightShift(simulation, trail, dice.fork("operators").percent(30));
-    registrars = paysDividends ? new Registrars(simulation, trail, judge, dice.fork("registrars")) : null;
+    registrars =
+        paysDividends ? new Registrars(simulation, trail, judge, dice.fork("registrars")) : null;
   }
 
   public Simulation simulation() {
@@ -131,7 +135,8 @@ public final class LostBooks {
     if (registrars != null) {
       leadUpToTheLoss(registrars.schedule(), dice.fork("lead-up"));
     }
-    for (int rounds = registrars == null && (dice.percent(25) || again.percent(Draw.SECOND_LOSS, 15)) ? 2 : 1;
+    for (int rounds =
+            registrars == null && (dice.percent(25) || again.percent(Draw.SECOND_LOSS, 15)) ? 2 : 1;
         rounds > 0;
         rounds--) {
       for (int left = dice.between(30, 150); left > 0; left--) {
@@ -149,7 +154,8 @@ public final class LostBooks {
       followTheRunbook();
     }
     // A ledger places its own proceeds, which may have to wait for a payout above.
-    operators.demandEmptySuspense(entry -> entry.owner() != null || DividendJudge.concerns(entry.settlement().leg().asset()));
+    operators.demandEmptySuspense(
+        entry -> entry.owner() != null || DividendJudge.concerns(entry.settlement().leg().asset()));
     makeGoodLostCredits();
     heldTrades.seeOut();
     oldRequests.sendAllAgain();
@@ -166,7 +172,11 @@ public final class LostBooks {
 
   /** Most ledgers are backed up at some moment on the way to the loss, which is often late. */
   private void leadUpToTheLoss(long paymentMillis, Dice lots) {
-    int spanMillis = (int) (lots.percent(70) ? paymentMillis + lots.between(-3_000, 4_000) : lots.nextLong(1, paymentMillis));
+    int spanMillis =
+        (int)
+            (lots.percent(70)
+                ? paymentMillis + lots.between(-3_000, 4_000)
+                : lots.nextLong(1, paymentMillis));
     long startMillis = simulation.world().timeline().wallMillis();
     for (int left = lots.between(20, 80); left > 0; left--) {
       simulation.after(lots.nextInt(spanMillis), deals::dealOnce);
@@ -174,13 +184,17 @@ public final class LostBooks {
     Map<Long, LedgerName> moments = new TreeMap<>();
     cluster.topology().names().stream()
         .filter(_ -> lots.percent(70))
-        .forEach(ledger -> moments.put(lots.nextBoolean() ? lots.nextLong(spanMillis) : lots.nextLong(1 + spanMillis / 8), ledger));
-    moments.forEach(
-        (millis, ledger) -> {
-          simulation.runFor(Math.max(0, startMillis + millis - simulation.world().timeline().wallMillis()));
-          backups.put(ledger, simulation.backUp(ledger));
-        });
-    simulation.runFor(Math.max(0, startMillis + spanMillis - simulation.world().timeline().wallMillis()));
+        .forEach(ledger ->
+            moments.put(
+                lots.nextBoolean() ? lots.nextLong(spanMillis) : lots.nextLong(1 + spanMillis / 8),
+                ledger));
+    moments.forEach((millis, ledger) -> {
+      simulation.runFor(
+          Math.max(0, startMillis + millis - simulation.world().timeline().wallMillis()));
+      backups.put(ledger, simulation.backUp(ledger));
+    });
+    simulation.runFor(
+        Math.max(0, startMillis + spanMillis - simulation.world().timeline().wallMillis()));
   }
 
   private void followTheRunbook() {

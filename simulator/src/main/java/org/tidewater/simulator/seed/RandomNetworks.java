@@ -50,7 +50,9 @@ final class RandomNetworks {
     RandomNetworks shapes = new RandomNetworks(dice);
     shapes.drawTrees();
     shapes.sketch.institution(
-        Registrars.PAYER.value(), TopologyBuilder.DEPOSITORY, shapes.parent(shapes.banks, Ladder.MAX_ROUTE - 1));
+        Registrars.PAYER.value(),
+        TopologyBuilder.DEPOSITORY,
+        shapes.parent(shapes.banks, Ladder.MAX_ROUTE - 1));
     return Layout.of(shapes.sketch).with(shapes.tuning());
   }
 

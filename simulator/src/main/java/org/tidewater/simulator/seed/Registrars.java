@@ -1,49 +1,48 @@
 package org.tidewater.simulator.seed;
 
-import org.tidewater.ledger.command.Clearing;
-import org.tidewater.protocol.value.Direction;
-import org.tidewater.protocol.value.HashLock;
-import org.tidewater.ledger.command.Instruction;
-
-import org.tidewater.simulator.client.SimulatedClients;
-
 import static java.util.Objects.requireNonNull;
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.protocol.value.ActionId;
-import org.tidewater.protocol.value.ActionTerms;
-import org.tidewater.ledger.view.ActionView;
-import org.tidewater.protocol.value.Amount;
+
 import java.util.ArrayList;
-import org.tidewater.simulator.layout.Cluster;
-import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.command.CorporateAction;
-import org.tidewater.simulator.world.Dice;
-import org.tidewater.simulator.oracle.DividendJudge;
-import org.tidewater.simulator.oracle.Entitlements;
-import org.tidewater.simulator.fault.FaultKind;
 import java.util.HashSet;
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.ledger.LedgerReader;
-import org.tidewater.protocol.value.Leg;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.command.Order;
-import org.tidewater.simulator.oracle.RebuildJudge;
-import org.tidewater.ledger.command.Revision;
 import java.util.Set;
-import org.tidewater.simulator.Simulation;
-import org.tidewater.ledger.command.Split;
-import org.tidewater.network.topology.Topology;
-import org.tidewater.simulator.layout.TopologyBuilder;
-import org.tidewater.protocol.value.Tree;
 import java.util.TreeMap;
-
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Clearing;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CorporateAction;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.view.ActionView;
+import org.tidewater.network.topology.Topology;
+import org.tidewater.protocol.value.ActionId;
+import org.tidewater.protocol.value.ActionTerms;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.simulator.Simulation;
+import org.tidewater.simulator.client.SimulatedClients;
+import org.tidewater.simulator.fault.FaultKind;
+import org.tidewater.simulator.layout.Cluster;
+import org.tidewater.simulator.layout.TopologyBuilder;
+import org.tidewater.simulator.oracle.DividendJudge;
+import org.tidewater.simulator.oracle.Entitlements;
+import org.tidewater.simulator.oracle.RebuildJudge;
+import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.Violation.Promise;
 
 /**
- * The operators' part in a few dividends. The depository's announces, withdraws and pays, again if a
- * loss has undone that. Any other corrects and confirms a payout that is held, as the runbook says.
+ * The operators' part in a few dividends. The depository's announces, withdraws and pays, again if
+ * a loss has undone that. Any other corrects and confirms a payout that is held, as the runbook
+ * says.
  */
 final class Registrars {
   static final LedgerName PAYER = new LedgerName("paying-ledger");
@@ -109,7 +108,8 @@ final class Registrars {
               0);
       actions.add(terms);
       entitlements.follow(terms.id());
-      simulation.after(announcedMillis, () -> operate(depository, new CorporateAction.Announce(terms, PAYER)));
+      simulation.after(
+          announcedMillis, () -> operate(depository, new CorporateAction.Announce(terms, PAYER)));
       if (dice.percent(10)) {
         regretted.add(terms.id());
       }
@@ -123,17 +123,19 @@ final class Registrars {
   private void operate(LedgerName ledger, Command.Request request) {
     cluster
         .leader(ledger)
-        .ifPresent(
-            leader ->
-                leader.call(
-                    ledger,
-                    replica ->
-                        replica.submit(
-                            List.of(Command.InEpoch.of(replica.inspect().loss().epoch(), request)), _ -> {})));
+        .ifPresent(leader ->
+            leader.call(
+                ledger,
+                replica ->
+                    replica.submit(
+                        List.of(Command.InEpoch.of(replica.inspect().loss().epoch(), request)),
+                        _ -> {})));
   }
 
   private @Nullable ActionView viewAt(LedgerName ledger, ActionTerms terms) {
-    return cluster.replicas(ledger).isEmpty() ? null : cluster.books(ledger).corporateActions().find(terms.id());
+    return cluster.replicas(ledger).isEmpty()
+        ? null
+        : cluster.books(ledger).corporateActions().find(terms.id());
   }
 
   private void attend() {
@@ -161,7 +163,8 @@ final class Registrars {
   void seeOut() {
     for (int waited = 0; !cluster.isWhole() || !unfinished().isEmpty(); waited += LOOK_MILLIS) {
       if (waited > LIMIT_MILLIS) {
-        throw Promise.PROCEEDS.broken("these are never paid: " + unfinished() + ", with " + ownWork());
+        throw Promise.PROCEEDS.broken(
+            "these are never paid: " + unfinished() + ", with " + ownWork());
       }
       if (cluster.isWhole()) {
         holders().forEach(ledger -> actions.forEach(terms -> review(ledger, terms)));
@@ -187,7 +190,9 @@ final class Registrars {
           && order.securities() != null) {
         operate(depository, new Clearing.StateLeg(hash, order.securities().leg()));
         for (Direction side : List.of(Direction.IN, Direction.OUT)) {
-          operate(depository, new Clearing.Allocate(hash, null, side, Simulation.mainAccount(depository)));
+          operate(
+              depository,
+              new Clearing.Allocate(hash, null, side, Simulation.mainAccount(depository)));
         }
         return;
       }
@@ -199,24 +204,39 @@ final class Registrars {
     List<String> work = new ArrayList<>();
     for (LedgerName ledger : cluster.topology().names()) {
       LedgerReader books = cluster.books(ledger);
-      books.rebuild().suspense().after(null).forEach(leg -> work.add(ledger + " " + leg.settlement()));
-      books.rebuild().lackingAmounts().forEach(hash -> work.add(ledger + " lacks the amount of " + hash));
-      books.openInstructions(SimulatedClients.ALL_OPEN, books.nowMillis()).finish().rows()
-          .forEach(row -> work.add(ledger + " " + row.instruction().reference() + " " + row.instruction().status()));
+      books
+          .rebuild()
+          .suspense()
+          .after(null)
+          .forEach(leg -> work.add(ledger + " " + leg.settlement()));
+      books
+          .rebuild()
+          .lackingAmounts()
+          .forEach(hash -> work.add(ledger + " lacks the amount of " + hash));
+      books
+          .openInstructions(SimulatedClients.ALL_OPEN, books.nowMillis())
+          .finish()
+          .rows()
+          .forEach(row ->
+              work.add(
+                  ledger + " " + row.instruction().reference() + " " + row.instruction().status()));
     }
     return work;
   }
 
   private List<LedgerName> holders() {
     Topology topology = cluster.topology();
-    return topology.names().stream().filter(ledger -> topology.depth(ledger, Tree.SECURITIES) > 0).toList();
+    return topology.names().stream()
+        .filter(ledger -> topology.depth(ledger, Tree.SECURITIES) > 0)
+        .toList();
   }
 
   /** An announcement that every ledger has lost, or that came too late, is simply not there. */
   private List<String> unfinished() {
     List<String> left = new ArrayList<>();
     for (ActionTerms terms : actions) {
-      ActionView.Status end = regretted.contains(terms.id()) ? ActionView.Status.WITHDRAWN : ActionView.Status.PAID;
+      ActionView.Status end =
+          regretted.contains(terms.id()) ? ActionView.Status.WITHDRAWN : ActionView.Status.PAID;
       boolean isKnown = holders().stream().anyMatch(ledger -> viewAt(ledger, terms) != null);
       for (LedgerName ledger : isKnown ? holders() : List.<LedgerName>of()) {
         ActionView view = viewAt(ledger, terms);
@@ -224,7 +244,13 @@ final class Registrars {
           left.add(
               view == null
                   ? ledger + " lacks " + terms.id()
-                  : "%s has %s %s, waiting for %s, with %s unpaid".formatted(ledger, terms.id(), view.status(), view.waitsFor(), view.unpaidChildren()));
+                  : "%s has %s %s, waiting for %s, with %s unpaid"
+                      .formatted(
+                          ledger,
+                          terms.id(),
+                          view.status(),
+                          view.waitsFor(),
+                          view.unpaidChildren()));
         }
       }
     }
@@ -235,12 +261,16 @@ final class Registrars {
     ActionView view = viewAt(ledger, terms);
     if (view == null
         || view.status() != ActionView.Status.DUE
-        || (view.waitsFor() != ActionView.Wait.CONFIRMATION && view.waitsFor() != ActionView.Wait.CORRECTION)) {
+        || (view.waitsFor() != ActionView.Wait.CONFIRMATION
+            && view.waitsFor() != ActionView.Wait.CORRECTION)) {
       return;
     }
     LedgerReader books = cluster.books(ledger);
     boolean isLate = entitlements.wasHeardLate(ledger, terms);
-    if (!isLate && books.loss().epoch() == 0 && !cluster.layout().config(ledger).isFund() && !hasLostNeighbour(ledger)) {
+    if (!isLate
+        && books.loss().epoch() == 0
+        && !cluster.layout().config(ledger).isFund()
+        && !hasLostNeighbour(ledger)) {
       throw Promise.PROCEEDS.broken(ledger + " heard in time and lost nothing, but has " + view);
     }
     Map<AccountPath, Long> replayed = judge.positions(ledger, terms, trail.papers()).getFirst();
@@ -251,15 +281,14 @@ final class Registrars {
     // Otherwise the books' own positions stand, and are judged by what they pay.
     if (isLate || judge.hasRuling(ledger, terms.id())) {
       simulation.faults().count(FaultKind.POSITIONS_CORRECTED);
-      chosen.forEach(
-          (account, units) ->
-              operate(ledger, new CorporateAction.Correct(terms.id(), account, new Amount(units), Revision.ANY)));
+      chosen.forEach((account, units) ->
+          operate(
+              ledger,
+              new CorporateAction.Correct(terms.id(), account, new Amount(units), Revision.ANY)));
     }
     simulation.faults().count(FaultKind.PAYOUT_HELD);
     operate(ledger, new CorporateAction.Confirm(terms.id(), Revision.ANY));
   }
-
-  
 
   /** A parent that went back may have sent settlements again ahead of an announcement. */
   private boolean hasLostNeighbour(LedgerName ledger) {
@@ -271,19 +300,25 @@ final class Registrars {
    * A sale may have needed shares that a lost move or internal trade had brought. What that account
    * lacks is taken from the others, as is any change that the parent has made to this ledger's sum.
    */
-  private Map<AccountPath, Long> choose(LedgerName ledger, ActionTerms terms, Map<AccountPath, Long> replayed) {
+  private Map<AccountPath, Long> choose(
+      LedgerName ledger, ActionTerms terms, Map<AccountPath, Long> replayed) {
     Map<AccountPath, Long> chosen = new TreeMap<>(replayed);
     chosen.replaceAll((account, units) -> Math.max(units, leastOf(account, terms)));
     LedgerName parent = cluster.topology().member(ledger).parent(Tree.SECURITIES);
     long told =
         parent == null
             ? sumOf(replayed)
-            : judge.positions(parent, terms, trail.papers()).getFirst().getOrDefault(AccountPath.omnibusOf(ledger), 0L);
+            : judge
+                .positions(parent, terms, trail.papers())
+                .getFirst()
+                .getOrDefault(AccountPath.omnibusOf(ledger), 0L);
     ActionView view = requireNonNull(viewAt(ledger, terms));
     for (AccountPath account : List.copyOf(chosen.keySet()).reversed()) {
       if (!account.isOmnibus() || view.unpaidChildren().contains(account.child())) {
         long excess = sumOf(chosen) - told;
-        chosen.compute(account, (_, units) -> Math.max(requireNonNull(units) - excess, leastOf(account, terms)));
+        chosen.compute(
+            account,
+            (_, units) -> Math.max(requireNonNull(units) - excess, leastOf(account, terms)));
       }
     }
     return chosen;
