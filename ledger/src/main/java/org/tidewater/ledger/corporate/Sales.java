@@ -1,5 +1,7 @@
 package org.tidewater.ledger.corporate;
 
+import org.tidewater.protocol.value.Amount;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
