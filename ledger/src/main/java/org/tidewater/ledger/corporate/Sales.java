@@ -1,7 +1,5 @@
 package org.tidewater.ledger.corporate;
 
-import org.tidewater.protocol.value.Amount;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -19,6 +17,7 @@ import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
