@@ -17,6 +17,8 @@ public enum Stage {
   BACK_OFFICE(Map.of()),
   PARTS(Map.of()),
   LOST_PARTS(Map.of()),
+  DIVIDENDS(Map.of()),
+  LOST_DIVIDENDS(Map.of()),
   LATE_COPIES(Map.of()),
   SLOW_PARTS(Map.of());
 
@@ -39,6 +41,8 @@ public enum Stage {
         || this == BACK_OFFICE
         || this == PARTS
         || this == LOST_PARTS
+        || this == DIVIDENDS
+        || this == LOST_DIVIDENDS
         || this == LATE_COPIES
         || this == SLOW_PARTS;
   }
