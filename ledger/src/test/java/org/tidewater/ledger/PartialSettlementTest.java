@@ -1,5 +1,8 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Reallocation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
@@ -294,6 +297,34 @@ class PartialSettlementTest extends NamedDesks {
   }
 
   /** The account holds 900 or 1,000 of the same omnibus, and each funds six parts. */
+  @Test
+  void oneThatHasOfferedPartsMovesOnlyToAnAccountThatAllowsThemAndNotOnceItHasSplit() {
+    allow("alpha");
+    net.apply("alpha", new Command.Open(OTHER));
+    set("alpha", new Subtree(OTHER), false);
+    Handle sale = shortSale().send();
+    itsPurchase().send();
+    pass(6);
+    assertThat(reallocate(sale, 1, OTHER)).extracting("reason").isEqualTo(Refusal.GOES_IN_PARTS);
+
+    set("alpha", new Subtree(OTHER), true);
+    assertThat(reallocate(sale, 2, OTHER)).isInstanceOf(Result.Accepted.class);
+    net.submit("alpha", new Order.Move(MAIN, OTHER, new Leg(SHARE, new Amount(300))));
+    allow("beta");
+    pass(25);
+
+    assertThat(sale.now().parts().quantity()).isEqualTo(300);
+    assertThat(reallocate(sale, 3, MAIN)).extracting("reason").isEqualTo(Refusal.GOES_IN_PARTS);
+  }
+
+  private Result reallocate(Handle sale, int number, AccountPath account) {
+    Order.Settle old = (Order.Settle) sale.first.order();
+    Order next =
+        Reallocation.of(old, number, Split.of(SHARE, new Amount(1_600), account), old.cash());
+    return net.apply(
+        "alpha", new Command.Instruct(TestNetwork.CLIENT, sale.first.reference(), next, net.drawSecret()));
+  }
+
   @Test
   void twoSplitsThatFundTheSamePartsSendTheSameBytes() {
     assertThat(hopsWith(100, true)).isEqualTo(hopsWith(0, true)).isNotEqualTo(hopsWith(101, true));
