@@ -21,7 +21,7 @@ record RandomReallocations(Simulation simulation, FundedAccounts holders, Dice d
     }
     SimulatedParty party = dice.nextBoolean() ? deal.maker() : deal.taker();
     Order.Settle terms = (Order.Settle) party.order();
-    long millis = bothMillis - 100;
+    long millis = bothMillis - 100L;
     for (int number = 1, last = dice.between(1, 3); number <= last; number++) {
       boolean isRich = staysFunded || dice.nextBoolean();
       Split securities = splitAnew(party, terms.securities(), isRich);
