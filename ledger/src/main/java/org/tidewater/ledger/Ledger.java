@@ -34,6 +34,7 @@ import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.context.Closures;
 import org.tidewater.ledger.context.Levels;
 import org.tidewater.ledger.context.TotalsRule;
+import org.tidewater.ledger.corporate.ActionReader;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.liquidity.PausePolicies;
@@ -275,6 +276,7 @@ public final class Ledger implements StateMachine {
   @Override
   public @Nullable LedgerName syncTarget(Tree tree, @Nullable LedgerName asker) {
     LedgerName target = parts.trees.syncTarget(tree, asker);
+    target = target != null || asker != null ? target : parts.actions.syncTarget(tree);
     return target != null ? target : parts.rebuild.doubtedParent(tree, asker);
   }
 
@@ -305,8 +307,7 @@ public final class Ledger implements StateMachine {
   }
 
   private Function<Balances, Balances> marking(BalanceQuery query) {
-    boolean isInDoubt =
-        query.evenInDoubt() && parts.rebuild.whyUnreadable(query.account(), query::covers) != null;
+    boolean isInDoubt = query.evenInDoubt() && whyInDoubt(query) != null;
     return found ->
         isInDoubt && found instanceof Balances.Page page ? new Balances.InDoubt(page) : found;
   }
@@ -316,7 +317,19 @@ public final class Ledger implements StateMachine {
     if (parts.context.isFrozen()) {
       return Refusal.FROZEN;
     }
-    return query.evenInDoubt() ? null : parts.rebuild.whyUnreadable(query.account(), query::covers);
+    return query.evenInDoubt() ? null : whyInDoubt(query);
+  }
+
+  private @Nullable Refusal whyInDoubt(BalanceQuery query) {
+    Refusal refusal = parts.rebuild.whyUnreadable(query.account(), query::covers);
+    return refusal == null && parts.actions.mayLackVouchers(query.account(), query::covers)
+        ? Refusal.PROCEEDS_TO_COME
+        : refusal;
+  }
+
+  @Override
+  public ActionReader corporateActions() {
+    return parts.actions.reader();
   }
 
   private BalanceSheet.Positions positions(ToLongFunction<LedgerName> sentToChild) {
@@ -549,6 +562,7 @@ public final class Ledger implements StateMachine {
     Map<Alarm, Long> alarms = parts.context.alarms();
     alarms.putAll(parts.recovery.standingAlarms());
     alarms.putAll(parts.rebuild.standingAlarms());
+    alarms.putAll(parts.actions.standingAlarms());
     return new Health(
         parts.book.size(),
         parts.parties.size(),

@@ -27,6 +27,7 @@ import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.context.Closures;
 import org.tidewater.ledger.context.Levels;
 import org.tidewater.ledger.context.TotalsRule;
+import org.tidewater.ledger.corporate.ActionReader;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.liquidity.PausePolicies;
@@ -198,6 +199,8 @@ public interface LedgerReader {
   Supplier<Map<ClientId, List<Instruction>>> waitingParts();
 
   PausePolicies pausePolicies();
+
+  ActionReader corporateActions();
 
   Pauses.WhenAllShort pausesWhenAllShort(@Nullable AccountPath account);
 

@@ -7,6 +7,7 @@ import org.tidewater.ledger.book.HoldingLookahead;
 import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.RecordDates;
 import org.tidewater.ledger.match.Decisions.Decision;
 import org.tidewater.ledger.relay.Descent;
 import org.tidewater.ledger.relay.FrozenRecords;
@@ -148,7 +149,9 @@ public final class SecuritiesVenue implements Venue {
    * A transfer's ends by this ledger's own clock.
    */
   private boolean isCurrent(OpenRecord lock) {
+    RecordDates dates = context.recordDates();
     return decidingMillis() < lock.cutoffMillis()
+        && (!dates.hasAny() || dates.admits(lock.asset(), lock.cutoffMillis()))
         && (!toCash.isRemote()
             || lock.kind() == Kind.TRANSFER
             || context.nowMillis() <= freshUntilMillis);
@@ -175,6 +178,7 @@ public final class SecuritiesVenue implements Venue {
         watermarkMillis = Math.max(watermarkMillis, watermark.reached().epochMillis());
         freshUntilMillis = context.nowMillis() + context.ladder().staleWatermarkMillis();
         matcher.closeUpTo(watermarkMillis);
+        context.recordDates().closedUpTo(watermarkMillis);
       }
       case Message.Wanted _, Message.Unwanted _, Message.Matched _ ->
           context.raise(Alarm.NEIGHBOUR_MISBEHAVED);

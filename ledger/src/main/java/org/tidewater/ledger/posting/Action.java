@@ -46,6 +46,11 @@ public record Action(
     PUBLISH,
     /** Nobody's doing: an instruction was still open at a business day's cut-off. */
     MISS_CUT_OFF,
+    ANNOUNCE_ACTION,
+    WITHDRAW_ACTION,
+    PAY_ACTION,
+    CORRECT_POSITION,
+    CONFIRM_POSITIONS,
     SET_PARTIALS,
     REALLOCATE
   }
