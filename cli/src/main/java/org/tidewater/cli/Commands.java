@@ -1,5 +1,6 @@
 package org.tidewater.cli;
 
+import org.tidewater.cli.corporate.CorporateActionCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
@@ -141,6 +142,7 @@ final class Commands {
                   CalendarCommand.class,
                   InstrumentsCommand.class,
                   TolerancesCommand.class)),
+          new Group("Pay dividends and coupons", List.of(CorporateActionCommand.class)),
           new Group(
               "Read the books",
               List.of(

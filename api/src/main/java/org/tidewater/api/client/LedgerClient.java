@@ -167,6 +167,10 @@ public final class LedgerClient implements AutoCloseable {
     return new RulebookClient(this);
   }
 
+  public CorporateActionClient corporateActions() {
+    return new CorporateActionClient(this);
+  }
+
   public ApprovalClient approvals() {
     return new ApprovalClient(this);
   }

@@ -64,6 +64,12 @@ public enum ErrorCode {
   TOO_MANY_CREDENTIALS(422),
   TOO_MANY_POLICIES(422),
   NOT_A_CHILD(422),
+  UNKNOWN_ACTION(404),
+  /** The corporate action has other terms, or is past this step or has yet to reach it. */
+  ACTION_CONFLICT(409),
+  RECORD_TIME_TOO_NEAR(422),
+  WRONG_TOTAL(422),
+  TOO_MANY_ACTIONS(422),
   DISK_DAMAGED(409),
   /** It is carried out if a second person approves it. */
   AWAITING_APPROVAL(423),
@@ -142,6 +148,7 @@ public enum ErrorCode {
           NOT_A_BUSINESS_DAY,
           UNKNOWN_INSTRUMENT,
           TOO_MANY_INSTRUMENTS,
+          RECORD_TIME_TOO_NEAR,
           UNKNOWN_ALLEGEMENT,
           ALLEGEMENT_MISMATCH,
           NOTHING_TO_AMEND,

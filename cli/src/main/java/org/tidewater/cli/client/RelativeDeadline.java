@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A deadline that is counted from the first run of a command, such as 10m. */
-record RelativeDeadline(Duration length) {
+public record RelativeDeadline(Duration length) {
   static final RelativeDeadline DEFAULT = new RelativeDeadline(Duration.ofHours(1));
 
   private static final Pattern SPELLING = Pattern.compile("(\\d{1,6})([smhd])");
@@ -21,14 +21,14 @@ record RelativeDeadline(Duration length) {
   private static final int PARTS = 10;
 
   /** Null if the text is no term. */
-  static @Nullable RelativeDeadline parse(String text) {
+  public static @Nullable RelativeDeadline parse(String text) {
     Matcher term = SPELLING.matcher(text);
     return term.matches()
         ? new RelativeDeadline(Duration.parse((term.group(2).equals("d") ? "P" : "PT") + text))
         : null;
   }
 
-  Instant from(Instant start) {
+  public Instant from(Instant start) {
     return start.plus(length).plusMillis(999).truncatedTo(ChronoUnit.SECONDS);
   }
 

@@ -167,6 +167,11 @@ public final class ProvisionCommand extends Subcommand {
     System.out.println("Each operator has a keeper, in keepers/, which that starts too.");
     System.out.println("Once all run, this lets the institutions trade by name:");
     System.out.println("  tidewater counterparty exchange --dir " + directory);
+    System.out.println(
+        topology.possiblePayingLedgers().isEmpty()
+            ? "No dividend can be paid until an institution joins directly under the depository."
+            : "Dividends are paid from the account paying-agent of an institution directly under the depository, such as "
+                + topology.possiblePayingLedgers().getFirst());
     System.out.println("Which host runs which process: " + directory.resolve(PLACEMENT));
     return 0;
   }

@@ -1,5 +1,7 @@
 package org.tidewater.cli.network;
 
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.network.topology.Member;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,11 +19,50 @@ import org.tidewater.protocol.value.LedgerName;
 record StarterHoldings(Topology topology) {
   private static final List<String> ACCOUNTS = List.of("growth/equities", "income/equities");
   private static final int MOST_INTRODUCED = 32;
+
+  /** Ends the name of a ledger that is given issuers' cash, and no shares. */
+  private static final String PAYING = "-paying";
+
   private static final Asset SHARES = Instruments.isin(1);
+
+  /** The usual six ledgers, and one that pays dividends. */
+  static Topology example() {
+    Topology six = Topology.example();
+    List<Member> members = new ArrayList<>(six.members());
+    members.add(
+        new Member(
+            new LedgerName("keel" + PAYING),
+            LedgerKind.INSTITUTION,
+            six.root(Tree.SECURITIES),
+            six.root(Tree.CASH)));
+    return new Topology(members);
+  }
+
+  private List<LedgerName> payingLedgers() {
+    return topology.possiblePayingLedgers().stream()
+        .filter(ledger -> ledger.value().endsWith(PAYING))
+        .toList();
+  }
+
+  private List<LedgerName> holders() {
+    List<LedgerName> holders = new ArrayList<>(topology.names(LedgerKind.INSTITUTION));
+    holders.removeAll(payingLedgers());
+    return holders;
+  }
+
+  private List<LedgerName> traders() {
+    List<LedgerName> traders = new ArrayList<>(Introductions.traders(topology));
+    traders.removeAll(payingLedgers());
+    return traders;
+  }
 
   List<Holding> holdings() {
     List<Holding> holdings = new ArrayList<>();
-    for (LedgerName institution : topology.names(LedgerKind.INSTITUTION)) {
+    for (LedgerName payer : payingLedgers()) {
+      LedgerAccount account = new LedgerAccount(payer, "paying-agent");
+      holdings.add(new Holding(account, Instruments.CURRENCY, 10_000_000_00L));
+    }
+    for (LedgerName institution : holders()) {
       for (String path : ACCOUNTS) {
         LedgerAccount account = new LedgerAccount(institution, path);
         holdings.add(new Holding(account, SHARES, 10_000));
@@ -33,13 +74,13 @@ record StarterHoldings(Topology topology) {
 
   /** Those that get each other's cards. The work grows with the square of their number. */
   List<LedgerName> introduced() {
-    return Introductions.traders(topology).stream().limit(MOST_INTRODUCED).toList();
+    return traders().stream().limit(MOST_INTRODUCED).toList();
   }
 
   /** Where to find the first few institutions' web consoles. */
   List<String> consoles(NetworkFolder folder) throws IOException {
     List<String> lines = new ArrayList<>();
-    for (LedgerName name : topology.names(LedgerKind.INSTITUTION).stream().limit(2).toList()) {
+    for (LedgerName name : holders().stream().limit(2).toList()) {
       String address = folder.readProfile(name).addresses().getFirst();
       lines.add("The console of %s is at https://%s/?ledger=%s".formatted(name, address, name));
     }
@@ -59,7 +100,12 @@ record StarterHoldings(Topology topology) {
       commands.add(side.formatted(parties.get(1), parties.get(0), "buy") + terms + " --wait");
       commands.add("balances --ledger " + parties.get(1));
     }
-    if (parties.size() < Introductions.traders(topology).size()) {
+    for (LedgerName payer : payingLedgers()) {
+      commands.add(
+          "corporate-action announce div-1 --ledger %s --isin %s --currency %s --rate 0.25 --record-date 30s --paying-ledger %s"
+              .formatted(topology.root(Tree.SECURITIES), SHARES, Instruments.CURRENCY, payer));
+    }
+    if (parties.size() < traders().size()) {
       commands.add("counterparty exchange");
     }
     commands.add("down");

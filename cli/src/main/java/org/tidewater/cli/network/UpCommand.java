@@ -36,7 +36,7 @@ public final class UpCommand implements Callable<Integer> {
   @Option(
       names = "--network",
       paramLabel = "FILE",
-      description = "A ledgers.csv (default: two institutions, a custodian, a bank and the roots).")
+      description = "A ledgers.csv (default: two institutions, a custodian, a bank, a paying ledger and the roots).")
   @Nullable Path shape;
 
   @Option(names = "--replicas", paramLabel = "N", description = "3 (the default) or 5.")
@@ -101,7 +101,7 @@ public final class UpCommand implements Callable<Integer> {
   }
 
   private LocalNetwork create() throws IOException {
-    Topology topology = shape == null ? Topology.example() : TopologyFile.read(shape);
+    Topology topology = shape == null ? StarterHoldings.example() : TopologyFile.read(shape);
     int count = replicas == null ? 3 : replicas;
     int cores = Runtime.getRuntime().availableProcessors();
     Packing packing =

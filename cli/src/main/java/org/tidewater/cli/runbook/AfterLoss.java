@@ -51,6 +51,9 @@ public final class AfterLoss {
     if (loss != null && isRecent) {
       steps.add(anew(loss, profileEpoch));
     }
+    if (now.alarms().containsKey("payout_held")) {
+      steps.add(payout());
+    }
     if (!group.isWhole()) {
       steps.add(replicas(group));
     }
@@ -168,6 +171,18 @@ public final class AfterLoss {
           .run(lines.at("new-profile", "--out " + fileFor(now.ledger(), loss)));
     }
     return step.say("When every desk has been told:").run(lines.at("clear-alarms"));
+  }
+
+  private Step payout() {
+    return new Step(Kind.PAYOUT, "a dividend or a coupon may be held here. See what it waits for:")
+        .run(lines.at("corporate-action list", "--as-it-stands"))
+        .say("Check each position against your records of the record time:")
+        .run(lines.at("corporate-action entitlements", "--as-it-stands", "ID"))
+        .say("Correct any that a lost move has left wrong, and then have it paid:")
+        .run(lines.at("corporate-action correct", "--account ACCOUNT", "--position N", "ID"))
+        .run(lines.at("corporate-action confirm", "ID"))
+        .say("Once none is held:")
+        .run(lines.at("clear-alarms"));
   }
 
   private Step replicas(GroupStatus group) {

@@ -21,6 +21,7 @@ public final class Step {
     CLAIMS,
     SUSPENSE,
     ANEW,
+    PAYOUT,
     DONE
   }
 

@@ -63,6 +63,8 @@ public final class Camt054 {
     out.put("BookgDt/DtTm", movement.time());
     if (movement.kind().equals("trade")) {
       code("SECU", "SETT", "TRAD");
+    } else if (movement.kind().equals("income")) {
+      code("SECU", "CORP", "OTHR");
     } else if (movement.kind().equals("transfer") || movement.kind().equals("move")) {
       code("PMNT", booking.isDebit() ? "ICDT" : "RCDT", "BOOK");
     }

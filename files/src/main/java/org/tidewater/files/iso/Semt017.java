@@ -84,7 +84,7 @@ public final class Semt017 {
     } else {
       share.writeIds(out);
     }
-    out.put("TxDtls/TxActvty/Cd", "SETT");
+    out.put("TxDtls/TxActvty/Cd", movement.kind().equals("income") ? "CORP" : "SETT");
     String type = share == null ? typeOf(movement) : share.description().transactionType();
     out.put("TxDtls/SttlmTxOrCorpActnEvtTp/SctiesTxTp/Cd", type);
     out.put("TxDtls/SctiesMvmntTp", booking.isDebit() ? "DELI" : "RECE");

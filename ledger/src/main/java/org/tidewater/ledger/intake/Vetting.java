@@ -191,7 +191,12 @@ public final class Vetting {
                 Field.COUNTERPARTY));
   }
 
-  Optional<Refused> checkAccounts(Order.Settle order) {
+  /** Its other terms have passed already. */
+  Optional<Refused> checkReallocation(Order.Settle order) {
+    return checkAccounts(order).or(() -> checkProceeds(order));
+  }
+
+  private Optional<Refused> checkAccounts(Order.Settle order) {
     return checkAccounts(order.securities(), Field.ISIN, Field.SECURITIES_ACCOUNT)
         .or(() -> checkAccounts(order.cash(), Field.CURRENCY, Field.CASH_ACCOUNT));
   }

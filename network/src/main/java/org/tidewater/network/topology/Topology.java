@@ -89,6 +89,13 @@ public final class Topology {
     return Collections.unmodifiableList(children.getOrDefault(new Place(ledger, tree), List.of()));
   }
 
+  /** The institutions directly under the depository, which it can name to pay dividends. */
+  public List<LedgerName> possiblePayingLedgers() {
+    return children(depository, Tree.SECURITIES).stream()
+        .filter(child -> member(child).kind() == LedgerKind.INSTITUTION)
+        .toList();
+  }
+
   /** From the ledger up to the root, both included; empty if the ledger is not in that tree. */
   public List<LedgerName> route(LedgerName ledger, Tree tree) {
     return routes.getOrDefault(new Place(ledger, tree), List.of());

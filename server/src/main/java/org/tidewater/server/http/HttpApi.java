@@ -1,5 +1,6 @@
 package org.tidewater.server.http;
 
+import org.tidewater.server.http.control.CorporateEndpoints;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -193,6 +194,14 @@ public final class HttpApi {
       case PUBLISH_CALENDAR -> new RulebookEndpoints(request, reply).publishCalendar(body);
       case PUBLISH_TOLERANCES -> new RulebookEndpoints(request, reply).publishTolerances(body);
       case LIST_INSTRUMENTS -> new RulebookEndpoints(request, reply).listInstruments(body);
+      case CORPORATE_ACTIONS -> new CorporateEndpoints(request, reply).list();
+      case ENTITLEMENTS -> new CorporateEndpoints(request, reply).entitlements();
+      case MARKET_CLAIMS -> new CorporateEndpoints(request, reply).claims();
+      case ANNOUNCE_ACTION -> new CorporateEndpoints(request, reply).announce(body);
+      case WITHDRAW_ACTION -> new CorporateEndpoints(request, reply).withdraw(body);
+      case PAY_ACTION -> new CorporateEndpoints(request, reply).pay(body);
+      case CORRECT_POSITION -> new CorporateEndpoints(request, reply).correct(body);
+      case CONFIRM_POSITIONS -> new CorporateEndpoints(request, reply).confirm(body);
       case LOCKS -> DeskEndpoints.locks(request, reply);
       case WHO_AM_I -> CredentialEndpoints.whoAmI(caller, uploadStarts, reply);
       case CREDENTIALS -> CredentialEndpoints.list(caller, reply);

@@ -1,5 +1,6 @@
 package org.tidewater.server.translate;
 
+import org.tidewater.ledger.corporate.OwnInstructions;
 import static java.util.Objects.requireNonNullElse;
 
 import java.time.Instant;
@@ -32,6 +33,9 @@ public final class Grants {
     String otherwise = earlier == null ? name.value() : earlier.grant().client().value();
     ClientId client =
         Fields.required("client", requireNonNullElse(request.client(), otherwise), ClientId::new);
+    if (client.equals(OwnInstructions.CLIENT)) {
+      throw Fields.invalid("client", "the ledger's own instructions have this client; give another");
+    }
     Rights rights = Fields.required("role", request.role(), Grants::rights);
     Subtree subtree = new Subtree(Fields.optional("account", request.account(), AccountPath::new));
     String hash = Fields.required("token_sha256", tokenSha256, Grant::checkSha256);

@@ -19,7 +19,16 @@ public final class Refusals {
 
   public static ApiError of(Refusal reason, Field field) {
     return ApiError.of(
-        code(reason), field == Field.NONE ? null : Json.name(field), reason.explanation());
+        code(reason), name(field), reason.explanation());
+  }
+
+  private static @Nullable String name(Field field) {
+    return switch (field) {
+      case NONE -> null;
+      case ACTION -> "id";
+      case RECORD_TIME -> "record_date";
+      default -> Json.name(field);
+    };
   }
 
   public static ApiError of(Result.Refused refused) {
@@ -213,16 +222,12 @@ public final class Refusals {
           NOBODY_SAW_IT_SETTLE ->
           ErrorCode.REBUILD_CONFLICT;
       case SUSPENSE_ACCOUNT, INCOME_ACCOUNT, VOUCHER -> ErrorCode.INVALID_VALUE;
-      case UNKNOWN_ACTION -> ErrorCode.NOT_FOUND;
-      case ACTION_CONFLICT -> ErrorCode.REFERENCE_CONFLICT;
-      case RECORD_TIME_TOO_NEAR,
-          TOO_MANY_ACTIONS,
-          NOT_RECORDED,
-          WRONG_TOTAL,
-          ACTION_PAID,
-          ACTION_WITHDRAWN,
-          PAYOUT_NOT_HELD ->
-          ErrorCode.INVALID_VALUE;
+      case UNKNOWN_ACTION -> ErrorCode.UNKNOWN_ACTION;
+      case ACTION_CONFLICT, NOT_RECORDED, ACTION_PAID, ACTION_WITHDRAWN, PAYOUT_NOT_HELD ->
+          ErrorCode.ACTION_CONFLICT;
+      case RECORD_TIME_TOO_NEAR -> ErrorCode.RECORD_TIME_TOO_NEAR;
+      case TOO_MANY_ACTIONS -> ErrorCode.TOO_MANY_ACTIONS;
+      case WRONG_TOTAL -> ErrorCode.WRONG_TOTAL;
       case PROCEEDS_TO_COME -> ErrorCode.IN_SUSPENSE;
       case NOT_A_CHILD -> ErrorCode.NOT_A_CHILD;
       // The server draws the secret, so a bad one is no fault of the client's.

@@ -48,6 +48,14 @@ public enum Endpoint {
   PUBLISH_TOLERANCES("POST", "tolerances"),
   INSTRUMENTS("GET", "instruments"),
   LIST_INSTRUMENTS("POST", "instruments"),
+  CORPORATE_ACTIONS("GET", "corporate-actions"),
+  ENTITLEMENTS("GET", "corporate-actions/entitlements"),
+  MARKET_CLAIMS("GET", "corporate-actions/claims"),
+  ANNOUNCE_ACTION("POST", "corporate-actions"),
+  WITHDRAW_ACTION("POST", "corporate-actions/withdraw"),
+  PAY_ACTION("POST", "corporate-actions/pay"),
+  CORRECT_POSITION("POST", "corporate-actions/correct"),
+  CONFIRM_POSITIONS("POST", "corporate-actions/confirm"),
   UPLOAD("POST", "files"),
   MESSAGES("POST", "messages"),
   ALLEGEMENT_NOTIFICATIONS("GET", "allegements/notifications"),
@@ -183,6 +191,8 @@ public enum Endpoint {
       case REBUILD, SUSPENSE, ALLOCATE, DECIDE_HELD -> true;
       case ADD_CARD, ADD_CARDS, REVOKE_CARDS, ROTATE_CARD, RETIRE_CARDS -> true;
       case UPGRADE, SWITCH, UNSTAGE -> true;
+      case ANNOUNCE_ACTION, WITHDRAW_ACTION, PAY_ACTION -> true;
+      case CORRECT_POSITION, CONFIRM_POSITIONS -> true;
       default -> false;
     };
   }
@@ -222,6 +232,9 @@ public enum Endpoint {
         || this == COUNTERPARTIES
         || this == APPROVALS
         || this == INSTRUMENTS
+        || this == CORPORATE_ACTIONS
+        || this == ENTITLEMENTS
+        || this == MARKET_CLAIMS
         || this == LOCKS
         || this == CREDENTIALS
         || this == SUSPENSE
@@ -275,6 +288,9 @@ public enum Endpoint {
       case FAILS -> List.of("from", "to", "format");
       case PUBLISH_CALENDAR, PUBLISH_TOLERANCES -> List.of("edition");
       case INSTRUMENTS -> List.of("isin", "cursor", "limit");
+      case CORPORATE_ACTIONS, MARKET_CLAIMS -> List.of("id", "cursor", "limit", "consistency");
+      case ENTITLEMENTS -> List.of("id", "account", "cursor", "limit", "consistency");
+      case CORRECT_POSITION, CONFIRM_POSITIONS -> List.of("action_revision");
       case APPROVALS -> List.of("cursor");
       case SET_APPROVAL_RULE -> List.of("rule_revision");
       case ACTIONS -> List.of("from", "to", "actor", "client", "subject", "format");

@@ -94,6 +94,7 @@ public record Request(
     return switch (revision) {
       case HOLD_REVISION, PRIORITY_REVISION -> "GET instructions/{reference}";
       case SUSPENSION_REVISION -> "the child's link in GET condition?consistency=fresh";
+      case ACTION_REVISION -> "GET corporate-actions";
       case RULE_REVISION -> "GET approvals/rule";
       case CHANGES_REVISION -> "GET changes";
       case PAUSE_REVISION -> "GET pause";

@@ -1,0 +1,86 @@
+package org.tidewater.cli.corporate;
+
+import java.util.Objects;
+import java.util.List;
+import org.tidewater.api.json.Json;
+import org.tidewater.cli.client.DocumentText;
+import java.util.stream.Collectors;
+import java.util.ArrayList;
+import org.tidewater.api.json.CorporateAction;
+import org.tidewater.api.json.CorporateAction.Terms;
+
+/** Corporate actions as a person reads them. */
+final class ActionText {
+  private static final List<String> TERMS =
+      List.of("ID", "TYPE", "ISIN", "RATE", "RECORD", "PAYMENT", "STATUS");
+
+  private ActionText() {}
+
+  static String headline(Terms terms) {
+    return "%s: a %s of %s %s for each %s held at %s, paid from %s"
+        .formatted(
+            terms.id(),
+            Json.name(terms.type()),
+            terms.rate(),
+            terms.currency(),
+            terms.isin(),
+            terms.recordDate(),
+            Objects.requireNonNullElse(terms.paymentDate(), "then"));
+  }
+
+  /** A desk is given no totals, and so no columns for them. */
+  static String of(List<CorporateAction> actions) {
+    List<String> headings = new ArrayList<>(TERMS);
+    if (actions.getFirst().proceeds() != null) {
+      headings.addAll(List.of("POSITION", "PROCEEDS"));
+    }
+    List<List<String>> rows =
+        actions.stream().map(one -> cells(one).subList(0, headings.size())).toList();
+    return DocumentText.table(headings, rows, TERMS.size())
+        + actions.stream().map(ActionText::waiting).collect(Collectors.joining());
+  }
+
+  private static List<String> cells(CorporateAction action) {
+    Terms terms = action.terms();
+    return List.of(
+        terms.id(),
+        Json.name(terms.type()),
+        terms.isin(),
+        terms.rate() + " " + terms.currency(),
+        terms.recordDate(),
+        String.valueOf(terms.paymentDate()),
+        Json.name(action.status()) + (action.late() ? ", late" : ""),
+        String.valueOf(action.position()),
+        String.valueOf(action.proceeds()));
+  }
+
+  private static String waiting(CorporateAction action) {
+    CorporateAction.Wait wait = action.waitsFor();
+    List<String> children = action.unpaidChildren();
+    return wait == null
+        ? ""
+        : "\n%s waits for %s.%s"
+            .formatted(
+                action.terms().id(),
+                wait.text(),
+                children == null ? "" : " Not yet paid: " + String.join(", ", children) + ".");
+  }
+
+  static String ofClaims(Terms terms, List<CorporateAction.Claim> claims) {
+    List<List<String>> rows =
+        claims.stream()
+            .map(one ->
+                List.of(
+                    one.client(),
+                    one.reference(),
+                    one.account(),
+                    one.owes() ? "owe" : "are owed",
+                    one.quantity(),
+                    one.amount()))
+            .toList();
+    List<String> headings = List.of("CLIENT", "REFERENCE", "ACCOUNT", "YOU", "QUANTITY", "AMOUNT");
+    return headline(terms)
+        + "\n"
+        + (rows.isEmpty() ? "No trade here has a claim." : DocumentText.table(headings, rows, 4));
+  }
+}

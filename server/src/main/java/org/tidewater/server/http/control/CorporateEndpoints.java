@@ -1,0 +1,213 @@
+package org.tidewater.server.http.control;
+
+import org.tidewater.server.http.write.Write;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.server.http.route.Request;
+import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.translate.Refusals;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.server.http.read.ReadEndpoints;
+import org.tidewater.server.translate.Orders;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import org.tidewater.ledger.LedgerReader;
+import java.util.function.Function;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.server.translate.Documents;
+import org.tidewater.api.text.Decimals;
+import org.tidewater.server.translate.CorporateViews;
+import org.tidewater.api.json.Consistency;
+import org.tidewater.ledger.command.ClientId;
+import io.netty.buffer.ByteBuf;
+import org.tidewater.server.http.read.BookRead;
+import org.tidewater.ledger.view.Balances;
+import org.tidewater.ledger.view.BalanceQuery;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.ledger.view.ActionView;
+import org.tidewater.protocol.value.ActionId;
+import org.tidewater.ledger.command.AccountPath;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Base64;
+import org.tidewater.api.json.CorporateAction;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CorporateAction.Confirm;
+import org.tidewater.ledger.command.CorporateAction.Correct;
+import org.tidewater.ledger.command.CorporateAction.Pay;
+import org.tidewater.ledger.command.CorporateAction.Withdraw;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.view.ActionView.MarketClaim;
+import org.tidewater.server.translate.Fields;
+
+/** Shows corporate actions and what each account is owed, and takes operators' words on them. */
+public record CorporateEndpoints(Request request, Reply reply) {
+  /** Each action's view visits the ledger's children. */
+  private static final int MOST_ACTIONS = 100;
+
+  private static final int MOST_ROWS = 1_000;
+
+  public void list() {
+    ActionId only = request.parameter("id", ActionId::of);
+    ActionId after = request.parameter("cursor", ActionId::of);
+    int limit = Math.min(request.pageSize(), MOST_ACTIONS);
+    show(books -> {
+      List<ActionView> found =
+          only != null ? List.of(find(books, only)) : books.corporateActions().list(after, limit + 1);
+      long nowMillis = request.caller().replica().agreedMillis();
+      return new CorporateAction.Page(
+          found.stream()
+              .limit(limit)
+              .map(one -> CorporateViews.view(one, viewer(), nowMillis))
+              .toList(),
+          found.size() > limit ? found.get(limit - 1).terms().id().toString() : null,
+          request.consistency());
+    });
+  }
+
+  public void entitlements() {
+    ActionId id = askedId();
+    AccountPath top =
+        request.caller().confine("account", request.parameter("account", AccountPath::new));
+    AccountPath after = request.parameter("cursor", AccountPath::new);
+    int limit = Math.min(request.pageSize(), MOST_ROWS);
+    show(books -> {
+      ActionView action = find(books, id);
+      requireSound(books, top, action.terms().security());
+      ActionView.Entitlements page = books.corporateActions().entitlements(id, top, after, limit);
+      if (page == null) {
+        throw action.status() == ActionView.Status.WITHDRAWN
+            ? new ApiException(Refusals.of(Refusal.ACTION_WITHDRAWN, Field.ACTION))
+            : new ApiException(
+                ErrorCode.PERIOD_NOT_KEPT,
+                "id",
+                "positions are kept for 31 days after the payment; a statement shows what was paid");
+      }
+      return new CorporateAction.Entitlements(
+          CorporateViews.terms(action, viewer()),
+          page.rows().stream().map(row -> CorporateViews.view(row, action.terms())).toList(),
+          page.next() == null ? null : page.next().value(),
+          request.consistency());
+    });
+  }
+
+  /** Positions are no surer than balances, so a fresh read of them fails when one of those would. */
+  private void requireSound(LedgerReader books, @Nullable AccountPath top, Asset security) {
+    if (request.consistency() == Consistency.FRESH
+        && books.balances(new BalanceQuery(top, null, security, 0, null, 1))
+            instanceof Balances.Refused(Refusal reason)) {
+      boolean isOwnTop = reason == Refusal.UNKNOWN_ACCOUNT && Objects.equals(top, viewer().top());
+      if (!isOwnTop) {
+        throw new ApiException(
+            Refusals.of(reason, reason == Refusal.UNKNOWN_ACCOUNT ? Field.ACCOUNT : Field.NONE));
+      }
+    }
+  }
+
+  /** A desk sees those of the clients whose events it may read. */
+  public void claims() {
+    ActionId id = askedId();
+    MarketClaim after = request.parameter("cursor", text -> claimAt(id, text));
+    int limit = Math.min(request.pageSize(), MOST_ROWS);
+    show(books -> {
+      ActionView action = find(books, id);
+      List<MarketClaim> found =
+          books
+              .corporateActions()
+              .claims(id, after)
+              .filter(claim -> request.caller().mayFollow(claim.client(), books))
+              .limit(limit + 1L)
+              .toList();
+      return new CorporateAction.Claims(
+          CorporateViews.terms(action, viewer()),
+          found.stream().limit(limit).map(one -> CorporateViews.view(one, action.terms())).toList(),
+          found.size() > limit ? cursorOf(found.get(limit - 1)) : null,
+          request.consistency());
+    });
+  }
+
+  private static String cursorOf(MarketClaim last) {
+    String key =
+        String.join("\n", last.client().value(), last.account().value(), last.reference().value());
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(key.getBytes(UTF_8));
+  }
+
+  private static MarketClaim claimAt(ActionId id, String cursor) {
+    String[] key = new String(Base64.getUrlDecoder().decode(cursor), UTF_8).split("\n", 3);
+    if (key.length < 3) {
+      throw new IllegalArgumentException("this is no page's next");
+    }
+    return new MarketClaim(
+        id, new ClientId(key[0]), new Reference(key[2]), new AccountPath(key[1]), 0, 0, false);
+  }
+
+  public void announce(ByteBuf body) {
+    CorporateAction.Terms terms = Documents.read(CorporateAction.Terms.class, body);
+    submit(books -> CorporateViews.announcement(terms, books.rulebook()));
+  }
+
+  public void withdraw(ByteBuf body) {
+    ActionId id = CorporateViews.id(Documents.read(CorporateAction.Id.class, body).id());
+    submit(books -> new Withdraw(find(books, id).terms().id()));
+  }
+
+  public void pay(ByteBuf body) {
+    CorporateAction.Payment given = Documents.read(CorporateAction.Payment.class, body);
+    ActionId id = CorporateViews.id(given.id());
+    submit(books -> {
+      Asset currency = find(books, id).terms().currency();
+      return new Pay(
+          id, Fields.required("total", given.total(), text -> Decimals.parse(currency, text)).units());
+    });
+  }
+
+  public void correct(ByteBuf body) {
+    CorporateAction.Correction given = Documents.read(CorporateAction.Correction.class, body);
+    ActionId id = CorporateViews.id(given.id());
+    AccountPath account = Orders.account("account", given.account());
+    Revision seen = request.revision(Field.ACTION_REVISION);
+    submit(books -> {
+      Asset security = find(books, id).terms().security();
+      Amount position =
+          Fields.required("position", given.position(), text -> Decimals.parse(security, text));
+      return new Correct(id, account, position, seen);
+    });
+  }
+
+  public void confirm(ByteBuf body) {
+    ActionId id = CorporateViews.id(Documents.read(CorporateAction.Id.class, body).id());
+    Write.submit(request.caller(), new Confirm(id, request.revision(Field.ACTION_REVISION)), reply);
+  }
+
+  /** A replica that was behind would read a date by an old calendar, or know no such action. */
+  private void submit(Function<LedgerReader, Command.Request> word) {
+    ReadEndpoints.fresh(
+        request.caller(), word, reply, command -> Write.submit(request.caller(), command, reply));
+  }
+
+  private void show(Function<LedgerReader, Object> view) {
+    new BookRead(request.caller(), null, Tree.SECURITIES, null, request.consistency())
+        .run(view, reply, reply::ok);
+  }
+
+  private ActionId askedId() {
+    return CorporateViews.id(request.parameter("id", Function.identity()));
+  }
+
+  private Subtree viewer() {
+    return request.caller().subtree();
+  }
+
+  private static ActionView find(LedgerReader books, ActionId id) {
+    ActionView found = books.corporateActions().find(id);
+    if (found == null) {
+      throw new ApiException(Refusals.of(Refusal.UNKNOWN_ACTION, Field.ACTION));
+    }
+    return found;
+  }
+}

@@ -1,0 +1,221 @@
+package org.tidewater.server.translate;
+
+import org.tidewater.api.text.Times;
+import org.tidewater.ledger.rulebook.Rulebook;
+import org.tidewater.ledger.command.Refusal;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import java.time.LocalDate;
+import java.util.List;
+import org.tidewater.protocol.value.LedgerName;
+import java.time.Instant;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.text.Decimals;
+import org.tidewater.ledger.command.ByName;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
+import java.math.BigInteger;
+import java.math.BigDecimal;
+import org.tidewater.api.text.AssetCodes;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.ledger.view.ActionView;
+import org.tidewater.protocol.value.ActionTerms;
+import org.tidewater.protocol.value.ActionId;
+import org.tidewater.api.json.CorporateAction;
+import org.tidewater.api.json.CorporateAction.Terms;
+import org.tidewater.ledger.command.CorporateAction.Announce;
+import java.math.MathContext;
+import org.tidewater.ledger.command.Subtree;
+import java.time.DateTimeException;
+
+/** Corporate actions, between the API's words and the ledger's. */
+public final class CorporateViews {
+  /** Cash is sold for, and paid out, within seconds of the payment time. */
+  private static final long LATE_MILLIS = 60_000;
+
+  private static final int MOST_RATE_DECIMALS = 12;
+
+  private CorporateViews() {}
+
+  public static ActionId id(@Nullable String text) {
+    return Fields.required("id", text, ActionId::of);
+  }
+
+  public static Announce announcement(Terms given, Rulebook rules) {
+    ActionId id = id(given.id());
+    ActionTerms.Type type =
+        Fields.required("type", given.type(), one -> ActionTerms.Type.valueOf(one.name()));
+    Asset security =
+        rules.instruments().resolve(Fields.required("isin", given.isin(), AssetCodes::isin));
+    Asset currency = Fields.required("currency", given.currency(), AssetCodes::currency);
+    BigDecimal rate = Fields.required("rate", given.rate(), text -> rate(text, security, currency));
+    BusinessCalendar calendar = rules.calendar();
+    int lastCutOff = Math.max(calendar.hours().trades(), calendar.hours().freeDeliveries());
+    long recordMillis = moment("record_date", given.recordDate(), calendar, lastCutOff);
+    long paymentMillis = paymentMillis(given.paymentDate(), calendar, recordMillis);
+    int exDay = Objects.requireNonNullElse(Fields.optional("ex_date", given.exDate(), CorporateViews::day), 0);
+    if (exDay > calendar.dayAt(paymentMillis) + 1) {
+      throw Fields.invalid("ex_date", "this is no later than the day after the payment date");
+    }
+    return new Announce(
+        Fields.required(
+            "isin",
+            security,
+            _ ->
+                new ActionTerms(
+                    id,
+                    type,
+                    security,
+                    currency,
+                    rate.unscaledValue().longValueExact(),
+                    BigInteger.TEN.pow(rate.scale()).longValueExact(),
+                    recordMillis,
+                    paymentMillis,
+                    exDay)),
+        Fields.required("paying_ledger", given.payingLedger(), LedgerName::new));
+  }
+
+  /** Minor units for each stored unit, in one spelling, so that equal rates give equal terms. */
+  private static BigDecimal rate(String text, Asset security, Asset currency) {
+    if (!text.matches("[0-9]{1,18}(\\.[0-9]{1,30})?") || Decimals.places(text) > MOST_RATE_DECIMALS) {
+      throw new IllegalArgumentException(
+          "a rate is the cash for each share or unit of face amount, in digits with up to 12 decimals, and no percentage");
+    }
+    BigDecimal plain =
+        new BigDecimal(text)
+            .movePointRight(AssetCodes.scale(currency) - security.decimals())
+            .stripTrailingZeros();
+    BigDecimal rate = plain.setScale(Math.max(0, plain.scale()));
+    if (rate.signum() == 0) {
+      throw new IllegalArgumentException("a rate is more than zero");
+    } else if (rate.precision() > 18 || rate.scale() > 18) {
+      throw new IllegalArgumentException("this rate has too many digits for that ISIN's decimals");
+    }
+    return rate;
+  }
+
+  /** On the record date itself, the day's opening has passed. */
+  private static long paymentMillis(
+      @Nullable String text, BusinessCalendar calendar, long recordMillis) {
+    if (text == null) {
+      return recordMillis;
+    }
+    long millis = moment("payment_date", text, calendar, calendar.hours().opens());
+    if (millis < recordMillis
+        && (hasTime(text) || calendar.dayAt(millis) < calendar.dayAt(recordMillis))) {
+      throw Fields.invalid("payment_date", "this is not before the record date");
+    }
+    return Math.max(millis, recordMillis);
+  }
+
+  private static long moment(
+      String field, @Nullable String given, BusinessCalendar calendar, int second) {
+    return Fields.required(
+        field,
+        given,
+        text -> {
+          if (hasTime(text)) {
+            return time(text);
+          } else if (!calendar.isOpen(day(text))) {
+            throw new ApiException(
+                ErrorCode.NOT_A_BUSINESS_DAY, field, Refusal.NOT_A_BUSINESS_DAY.explanation());
+          }
+          return calendar.millisAt(day(text), second);
+        });
+  }
+
+  private static boolean hasTime(String text) {
+    return text.indexOf(':') >= 0;
+  }
+
+  private static long time(String text) {
+    try {
+      return Times.parse(text).epochMillis();
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "expected a date, or a date and time with an offset, such as 2030-01-31T17:00:00Z", e);
+    }
+  }
+
+  private static int day(String text) {
+    String rule = "expected a date such as 2030-01-31, from 1971 to 2148";
+    try {
+      long day = LocalDate.parse(text).toEpochDay();
+      if (day < 1 || day > ByName.LAST_TRADE_DAY) {
+        throw new IllegalArgumentException(rule);
+      }
+      return (int) day;
+    } catch (DateTimeException e) {
+      throw new IllegalArgumentException(rule, e);
+    }
+  }
+
+  public static Terms terms(ActionView action, Subtree viewer) {
+    ActionTerms terms = action.terms();
+    return new Terms(
+        terms.id().toString(),
+        CorporateAction.Type.valueOf(terms.type().name()),
+        terms.security().code(),
+        terms.currency().code(),
+        cash(terms, terms.numerator()).movePointRight(terms.security().decimals()).toPlainString(),
+        Times.format(Instant.ofEpochMilli(terms.recordMillis())),
+        Times.format(Instant.ofEpochMilli(terms.paymentMillis())),
+        terms.exDay() == 0 ? null : LocalDate.ofEpochDay(terms.exDay()).toString(),
+        viewer.isWhole() ? Objects.toString(action.payingLedger(), null) : null);
+  }
+
+  /** So many parts of a minor unit, out of the terms' denominator, in whole units of cash. */
+  private static BigDecimal cash(ActionTerms terms, long parts) {
+    return BigDecimal.valueOf(parts, AssetCodes.scale(terms.currency()))
+        .divide(BigDecimal.valueOf(terms.denominator()), MathContext.DECIMAL128)
+        .stripTrailingZeros();
+  }
+
+  public static CorporateAction view(ActionView action, Subtree viewer, long nowMillis) {
+    ActionTerms terms = action.terms();
+    CorporateAction.Status status = status(action.status());
+    boolean isLate =
+        status != CorporateAction.Status.PAID
+            && status != CorporateAction.Status.WITHDRAWN
+            && nowMillis > terms.paymentMillis() + LATE_MILLIS;
+    if (!viewer.isWhole()) {
+      return new CorporateAction(
+          terms(action, viewer), status, isLate, null, null, null, null, null, null);
+    }
+    ActionView.Wait wait = action.waitsFor();
+    List<String> unpaid = action.unpaidChildren().stream().map(LedgerName::value).toList();
+    return new CorporateAction(
+        terms(action, viewer),
+        status,
+        isLate,
+        Decimals.format(terms.security(), action.position()),
+        Decimals.format(terms.currency(), action.proceeds()),
+        Decimals.format(terms.currency(), action.paid()),
+        wait == null ? null : CorporateAction.Wait.valueOf(wait.name()),
+        unpaid.isEmpty() ? null : unpaid,
+        action.revision().number());
+  }
+
+  public static CorporateAction.Entitlement view(ActionView.Entitlement row, ActionTerms terms) {
+    return new CorporateAction.Entitlement(
+        row.account().value(),
+        Decimals.format(terms.security(), row.position()),
+        Decimals.format(terms.currency(), row.proceeds()),
+        cash(terms, row.fraction()).toPlainString(),
+        status(row.status()));
+  }
+
+  public static CorporateAction.Claim view(ActionView.MarketClaim claim, ActionTerms terms) {
+    return new CorporateAction.Claim(
+        claim.client().value(),
+        claim.reference().value(),
+        claim.account().value(),
+        Decimals.format(terms.security(), claim.quantity()),
+        Decimals.format(terms.currency(), claim.amount()),
+        claim.owes());
+  }
+
+  private static CorporateAction.Status status(ActionView.Status status) {
+    return CorporateAction.Status.valueOf(status.name());
+  }
+}
