@@ -1,5 +1,6 @@
 package org.tidewater.cli.corporate;
 
+import java.io.IOException;
 import static java.util.Objects.requireNonNull;
 import java.time.ZoneOffset;
 import org.tidewater.ledger.rulebook.Rulebook;

@@ -1,5 +1,6 @@
 package org.tidewater.cli.corporate;
 
+import java.io.IOException;
 import org.tidewater.api.disk.WholeFile;
 import java.nio.file.Path;
 import java.io.OutputStream;

@@ -1,5 +1,6 @@
 package org.tidewater.files.instruct;
 
+import java.io.IOException;
 import java.util.stream.Stream;
 import org.tidewater.files.Problem;
 import java.nio.file.Path;

@@ -5,6 +5,7 @@ import { Activity } from './activity.js';
 import { watchAllegements } from './allegements.js';
 import { Ledger } from './api.js';
 import { watchApprovals } from './approvals.js';
+import { watchCorporateActions } from './corporate-actions.js';
 import { offerCounterparties } from './counterparties.js';
 import { Detail } from './detail.js';
 import { byId, hasResultToShow, ignoreRepeats, onSubmit, say } from './dom.js';
@@ -67,13 +68,14 @@ function openDesk(ledger, me) {
     showInstruction: (client, reference) => detail.showInstruction(client, reference),
     showAccount: (account) => detail.showAccount(account),
     listInstructionsOf: (account) => instructions.narrowTo(account),
-    changed: () => [instructions, approvals, suspense, allegements, accounts, detail].forEach((part) => part?.refresh()),
+    changed: () => [instructions, approvals, suspense, allegements, corporateActions, accounts, detail].forEach((part) => part?.refresh()),
   };
   const detail = new Detail(session);
   const instructions = new Instructions(session);
   const accounts = new Accounts(session);
   // They belong to no account, so no desk sees them.
   const allegements = me.account ? undefined : watchAllegements(session);
+  const corporateActions = watchCorporateActions(session);
   const approvals = watchApprovals(session);
   const suspense = session.me.role === 'operator' ? watchSuspense(session) : undefined;
   new Activity(session).refresh();
