@@ -127,9 +127,11 @@ final class StatementFile implements Closeable {
       Statement.Movement movement = reader.readValue(parser);
       parser.nextToken();
       Asset asset = asset(present(movement.asset(), "a movement has no asset"), movement.amount());
-      String hash = present(movement.hash(), "a movement has no hash");
+      // A corporate action's vouchers come down the link under no hash.
+      boolean isIncome = "income".equals(movement.kind()) && movement.hash() == null;
+      String hash = isIncome ? "" : present(movement.hash(), "a movement has no hash");
       // The report quotes it, and must not be given lines by the parent.
-      expect(HASH.matcher(hash).matches(), "a hash is 64 hexadecimal digits");
+      expect(isIncome || HASH.matcher(hash).matches(), "a hash is 64 hexadecimal digits");
       return new ParentStatement.Settlement(
           present(movement.childPosition(), "it is not of a child's omnibus"),
           asset,

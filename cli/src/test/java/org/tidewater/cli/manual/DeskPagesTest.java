@@ -18,6 +18,7 @@ class DeskPagesTest {
       assertThat(terminal.follow(Manual.read("docs/integrate/iso20022.md"))).contains("<Cmpltd");
       assertThat(terminal.follow(Manual.read("docs/integrate/credentials.md")))
           .contains("trader of growth at alder");
+      terminal.follow(Manual.read("docs/integrate/dividends.md"));
     } finally {
       Tidewater.commandLine().execute("down", "--dir", folder.resolve(".tidewater").toString());
     }

@@ -83,6 +83,9 @@ public final class CorporateActionFile {
       throw new FileException(
           source, List.of(new Problem(0, "", "the last row has no line break" + Ending.ADVICE)));
     }
+    if (all.isEmpty()) {
+      throw new FileException(source, List.of(new Problem(0, "", "it has no row below its header")));
+    }
     return List.copyOf(all.values());
   }
 
