@@ -23,6 +23,8 @@ was first written down there, from a run on that code or on code shortly before 
 | [Unmatched sales](unmatched-sales.md) | How are sales that nobody answers kept from stopping other people's trades? |
 | [Liquidity lockup](liquidity-lockup.md) | When is a balance locked, and who gets it when there is too little? |
 | [The timing leak](timing-leak.md) | How long must a funded trade pause, so that it does not point to its credit? |
+| [Pauses and desks](pauses-and-desks.md) | Which credentials must make a trade pause when the whole ledger was short? |
+| [Reallocation](reallocation.md) | How can a party change its own accounts on a matched trade? |
 | [Priority](priority.md) | How are funds kept for a higher priority through a pause, a refund or a back-off? |
 | [Reservations](reservations.md) | How are funds kept for those who wait, within bounded memory and work? |
 | [Gridlock](gridlock.md) | Can a ring of trades with no spare cash settle? No design that we tried keeps the promises. |

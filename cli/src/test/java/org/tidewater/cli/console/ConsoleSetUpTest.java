@@ -1,5 +1,9 @@
 package org.tidewater.cli.console;
 
+import static org.tidewater.cli.live.LiveNetwork.CASH;
+import static org.tidewater.cli.live.LiveNetwork.MERIDIAN;
+import org.tidewater.api.json.MoveRequest;
+import org.tidewater.api.json.CredentialRole;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.cli.live.LiveNetwork.ALDER;
 import static org.tidewater.cli.live.LiveNetwork.BIRCH;
@@ -70,6 +74,38 @@ class ConsoleSetUpTest extends ConsoleFixture {
     browser.click("#calendar", "Close");
     assertThat(instructUndated("after").settlementDate()).isEqualTo(today.plusDays(1).toString());
     browser.sees("#detail", "Scheduled", "Business day", today.plusDays(1).toString());
+  }
+
+  @Test
+  void theDepositoryAnnouncesAndPaysADividendAndADeskSeesItsPart() throws Exception {
+    fund(ALDER, "holder/main");
+    fund(BIRCH, "paying-agent");
+    signIn(MERIDIAN, live.network().profile(MERIDIAN).token());
+    browser.sees("#corporate-actions", "Nothing is announced");
+    String record = Instant.now().plusSeconds(20).toString();
+    browser.fill("#announce-action", "id", "div-1", "isin", SHARES.code(), "currency", "usd");
+    browser.fill("#announce-action", "rate", "0.00004", "record_date", record, "paying_ledger", "birch");
+    browser.click("#announce-action", "Announce");
+    browser.sees("#corporate-actions", "Announced", "80,000.00");
+    live.client(BIRCH)
+        .move(MoveRequest.of("issuer", LiveNetwork.ACCOUNT, "paying-agent", CASH, 80_000_00))
+        .join();
+    LiveNetwork.await(
+        "it is recorded", () -> live.succeed("corporate-action list --ledger meridian").contains("recorded"));
+
+    browser.fill("#pay-action", "id", "div-1", "total", "8,000.00");
+    browser.click("#pay-action", "Pay");
+    browser.sees("#pay-action .problem", "another total");
+    browser.fill("#pay-action", "total", "80,000.00");
+    browser.click("#pay-action", "Pay");
+    browser.sees("#corporate-actions", "Paid");
+    browser.photograph("dividends-at-the-depository");
+
+    signIn(ALDER, token(ALDER, CredentialRole.READER, "holder"));
+    browser.click("#corporate-actions", "div-1");
+    browser.sees("#entitlements", "holder/main", "Paid", "1,000", "0.04");
+    assertThat(browser.text("#corporate-actions")).doesNotContain("background", "Announce");
+    browser.photograph("dividends");
   }
 
   private static void publish(String calendar, String cutOff, LocalDate businessDay)

@@ -203,9 +203,9 @@ class DividendsTest {
 
   private static void allocateTheTrades() {
     OperatorClient operator = live.client(ALDER).operator();
-    for (Suspense left = operator.suspense().join();
+    for (Suspense left = operator.suspense(null).join();
         left.legCount() > 0;
-        left = operator.suspense().join()) {
+        left = operator.suspense(null).join()) {
       left.legs().stream()
           .map(leg -> leg.hash())
           .distinct()
@@ -235,7 +235,7 @@ class DividendsTest {
   }
 
   private static Instant cutOff(Trading.Deal deal) {
-    return live.client(deal.seller()).lookUp(deal.reference()).join().timeline().cutOff();
+    return live.client(deal.seller()).lookUp(deal.reference()).join().timeline().cutoffAt();
   }
 
   private static Entitlement entitlementOf(LedgerName ledger, String account) {
