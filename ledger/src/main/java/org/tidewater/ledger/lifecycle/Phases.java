@@ -53,13 +53,19 @@ public record Phases(
       reviewTerms(row);
     }
     Phase next = imposed(row);
+    // Only now are its blockers the same on a replica that has restored them.
+    if (row.isOpen() && !row.hasLock() && partials.review(row)) {
+      enter(row, Phase.DUE);
+      partials.begin(row);
+      next = imposed(row);
+    }
     do {
       enter(row, next);
       next = step(row);
     } while (next != row.phase());
   }
 
-  /** Its scale, its guess, its pairing and its parts. An attempt that has a lock keeps them all. */
+  /** Its scale, its guess and its pairing. An attempt that has a lock keeps them all. */
   private void reviewTerms(InstructionRow row) {
     if (rescaling.reviewBlocker(row)) {
       rescaling.advance(row);
@@ -69,10 +75,6 @@ public record Phases(
     }
     if (row.pairing() == Pairing.PAIRED && imposed(row) == Phase.ENDING) {
       naming.awaitAnswer(row);
-    }
-    if (partials.review(row)) {
-      enter(row, Phase.DUE);
-      partials.begin(row);
     }
   }
 

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
+import org.tidewater.api.json.PauseSettings;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Packing;
 import org.tidewater.cli.layout.Settings;
@@ -52,6 +53,7 @@ import org.tidewater.network.client.Clients;
 import org.tidewater.network.client.Introductions;
 import org.tidewater.network.funding.Funding;
 import org.tidewater.network.holding.Holdings;
+import org.tidewater.network.topology.LedgerKind;
 import org.tidewater.protocol.value.LedgerName;
 
 /** One run from start to end: fund, warm up, replay, read the books, and check. */
@@ -76,6 +78,11 @@ public final class Bench {
     default void takeOver(Clients clients) {}
   }
 
+  /** What each institution's operator sets, and whether desks state their least parts. */
+  record Liquidity(boolean hasParts, boolean hasSmallParts, boolean hasPause) {
+    static final Liquidity USUAL = new Liquidity(false, false, true);
+  }
+
   private record Replayed(
       FinalAnswers answers, CpuMeter cpu, String faults, List<TimedRead> readings) {}
 
@@ -88,6 +95,7 @@ public final class Bench {
   private final Queue<String> printed = new ConcurrentLinkedQueue<>();
   private Sender sender;
   private long dueMillis;
+  private Liquidity liquidity = Liquidity.USUAL;
   private Pairing pairing = Pairing.BY_TICKET;
   private Instant stepStart = Instant.now();
 
@@ -113,6 +121,21 @@ public final class Bench {
     pairing = how;
   }
 
+  void choose(Liquidity settings) {
+    liquidity = settings;
+  }
+
+  private void applyLiquidity(Clients clients) {
+    for (LedgerName ledger : workload.topology().names(LedgerKind.INSTITUTION)) {
+      if (liquidity.hasParts()) {
+        clients.of(ledger).operator().setPartials(null, true).join();
+      }
+      if (!liquidity.hasPause()) {
+        clients.of(ledger).operator().setPause(null, PauseSettings.Policy.OFF).join();
+      }
+    }
+  }
+
   /** Gives every trade of the workload a settlement date at this time, from which its wait runs. */
   void dueAt(Duration time) {
     dueMillis = time.toMillis();
@@ -123,6 +146,7 @@ public final class Bench {
     boolean dated = dueMillis > 0 && trades == workload.trades();
     return new Replay(workload.topology(), trades, clients)
         .paired(pairing)
+        .inSmallParts(liquidity.hasSmallParts() && trades == workload.trades())
         .datingFirst(dated ? trades.size() : 0, dueMillis);
   }
 
@@ -218,6 +242,7 @@ public final class Bench {
                 })
             .run(warmUp, out);
         done("Warmed up");
+        applyLiquidity(clients);
         sender.takeOver(clients);
         replayed = replay(replay, clients, local, scenario, nodeFigures);
       }
