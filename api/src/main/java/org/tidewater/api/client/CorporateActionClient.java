@@ -13,7 +13,7 @@ import tools.jackson.databind.ObjectReader;
 
 /**
  * Dividends and coupons. Any ledger of the securities tree shows them, and the depository's operator
- * announces and pays them. Every write is safe to send again.
+ * announces and pays them. Each write is a new try, and is safe to make again.
  */
 public final class CorporateActionClient {
   private static final String PATH = "corporate-actions";
@@ -51,30 +51,32 @@ public final class CorporateActionClient {
   }
 
   public CompletableFuture<Done> announce(CorporateAction.Terms terms) {
-    return ledger.post(PATH, terms, DONE);
+    return ledger.postAfresh(PATH, terms, DONE);
   }
 
   public CompletableFuture<Done> withdraw(String id) {
-    return ledger.post(PATH + "/withdraw", new CorporateAction.Id(id), DONE);
+    return ledger.postAfresh(PATH + "/withdraw", new CorporateAction.Id(id), DONE);
   }
 
   /** It is paid at its payment time, or at once if that has passed. */
   public CompletableFuture<Done> pay(String id, String total) {
-    return ledger.post(PATH + "/pay", new CorporateAction.Payment(id, total), DONE);
+    return ledger.postAfresh(PATH + "/pay", new CorporateAction.Payment(id, total), DONE);
   }
 
   /** Only while the ledger's payout is held. {@code revision} is the action's, as it was read. */
   public CompletableFuture<Done> correct(CorporateAction.Correction correction, long revision) {
-    return ledger.post(at("/correct", revision), correction, DONE);
+    return at(revision, "/correct", correction);
   }
 
   /** Has a payout that is held go on, by the positions as they stand at this revision. */
   public CompletableFuture<Done> confirm(String id, long revision) {
-    return ledger.post(at("/confirm", revision), new CorporateAction.Id(id), DONE);
+    return at(revision, "/confirm", new CorporateAction.Id(id));
   }
 
-  private static String at(String step, long revision) {
-    return new Query(PATH + step).with("action_revision", revision).toString();
+  private CompletableFuture<Done> at(long revision, String step, Object word) {
+    return ledger.afresh(
+        new Query(PATH + step).with("action_revision", revision),
+        newTry -> ledger.post(newTry, word, DONE));
   }
 
   private <T> CompletableFuture<T> get(Query query, Consistency consistency, ObjectReader reader) {

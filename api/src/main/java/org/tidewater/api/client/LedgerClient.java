@@ -294,8 +294,11 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   <T> CompletableFuture<T> afresh(String path, Function<String, CompletableFuture<T>> send) {
-    return Call.newTry(session, Session.Lane.WRITES, new Query(path), Duration.ZERO)
-        .thenCompose(send);
+    return afresh(new Query(path), send);
+  }
+
+  <T> CompletableFuture<T> afresh(Query query, Function<String, CompletableFuture<T>> send) {
+    return Call.newTry(session, Session.Lane.WRITES, query, Duration.ZERO).thenCompose(send);
   }
 
   <T> CompletableFuture<T> post(String path, Object body, ObjectReader reader) {

@@ -1,5 +1,6 @@
 package org.tidewater.cli.corporate;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.tidewater.cli.manual.Terminal;
@@ -93,10 +94,11 @@ class DividendsTest {
   @Order(2)
   void tradesAcrossTheRecordTimeCountByTheirCutOffsWhileLeadersDie() throws Exception {
     terminal.follow(Manual.read("docs/operate/backups.md").under("Back up"));
+    live.client(ALDER).move(MoveRequest.of("aside", ACCOUNT, DESK, SHARES, SET_ASIDE)).join();
     Instant record;
     List<Trading.Deal> deals;
     try (Trading trading = live.trade(ALDER, BIRCH)) {
-      record = Instant.now().plusSeconds(25).truncatedTo(ChronoUnit.SECONDS);
+      record = Instant.now().plusSeconds(20).truncatedTo(ChronoUnit.SECONDS);
       Path file =
           Files.writeString(
               folder.resolve("actions.csv"),
@@ -110,7 +112,6 @@ class DividendsTest {
       live.succeed("corporate-action withdraw --ledger meridian dropped");
       assertThat(live.fail("corporate-action pay --ledger meridian div-1 --total 1"))
           .contains("action_conflict");
-      live.client(ALDER).move(MoveRequest.of("aside", ACCOUNT, DESK, SHARES, SET_ASIDE)).join();
       LiveNetwork.await("the record time is near", () -> Instant.now().plusSeconds(2).isAfter(record));
       restartLeader(MERIDIAN);
       restartLeader(ALDER);
@@ -209,7 +210,9 @@ class DividendsTest {
       left.legs().stream()
           .map(leg -> leg.hash())
           .distinct()
-          .forEach(hash -> live.succeed("suspense allocate --ledger alder --to " + ACCOUNT + " " + hash));
+          .map(hash -> operator.allocate(hash, null, ACCOUNT))
+          .toList()
+          .forEach(CompletableFuture::join);
     }
   }
 

@@ -60,7 +60,7 @@ export function watchCorporateActions(session) {
     }, () => {});
   }
   onSubmit(byId('announce-action'), async (typed) => {
-    await ledger.post('corporate-actions', {}, announcement(typed)).finally(session.changed);
+    await ledger.post('corporate-actions', await ledger.newTry(), announcement(typed)).finally(session.changed);
     byId('announce-action').reset();
   });
   onSubmit(byId('pay-action'), async (typed, step) => {
@@ -68,7 +68,7 @@ export function watchCorporateActions(session) {
     const currency = shown.find(({ terms }) => terms.id === id)?.terms.currency;
     if (step === 'withdraw' && !confirm(`Withdraw ${id}? Its id cannot be used again.`)) return;
     const word = step === 'pay' ? { id, total: plain('total', typed.total.trim() || undefined, currency) } : { id };
-    await ledger.post(`corporate-actions/${step}`, {}, word).finally(session.changed);
+    await ledger.post(`corporate-actions/${step}`, await ledger.newTry(), word).finally(session.changed);
     byId('pay-action').reset();
   });
   return panel;

@@ -1,5 +1,6 @@
 package org.tidewater.server.http.control;
 
+import org.tidewater.api.json.Wire;
 import org.tidewater.server.http.write.Write;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.ledger.command.Subtree;
@@ -36,7 +37,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Base64;
 import org.tidewater.api.json.CorporateAction;
-import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CorporateAction.Tried;
 import org.tidewater.ledger.command.CorporateAction.Confirm;
 import org.tidewater.ledger.command.CorporateAction.Correct;
 import org.tidewater.ledger.command.CorporateAction.Pay;
@@ -153,7 +154,7 @@ public record CorporateEndpoints(Request request, Reply reply) {
 
   public void withdraw(ByteBuf body) {
     ActionId id = CorporateViews.id(Documents.read(CorporateAction.Id.class, body).id());
-    submit(books -> new Withdraw(find(books, id).terms().id()));
+    write(new Withdraw(id));
   }
 
   public void pay(ByteBuf body) {
@@ -181,13 +182,17 @@ public record CorporateEndpoints(Request request, Reply reply) {
 
   public void confirm(ByteBuf body) {
     ActionId id = CorporateViews.id(Documents.read(CorporateAction.Id.class, body).id());
-    Write.submit(request.caller(), new Confirm(id, request.revision(Field.ACTION_REVISION)), reply);
+    write(new Confirm(id, request.revision(Field.ACTION_REVISION)));
   }
 
   /** A replica that was behind would read a date by an old calendar, or know no such action. */
-  private void submit(Function<LedgerReader, Command.Request> word) {
-    ReadEndpoints.fresh(
-        request.caller(), word, reply, command -> Write.submit(request.caller(), command, reply));
+  private void submit(Function<LedgerReader, org.tidewater.ledger.command.CorporateAction> word) {
+    ReadEndpoints.fresh(request.caller(), word, reply, this::write);
+  }
+
+  private void write(org.tidewater.ledger.command.CorporateAction word) {
+    long afterRefusal = request.number(Wire.AFTER_REFUSAL, 0, Long.MAX_VALUE, 0);
+    Write.submit(request.caller(), new Tried(request.caller().client(), afterRefusal, word), reply);
   }
 
   private void show(Function<LedgerReader, Object> view) {

@@ -293,7 +293,8 @@ public enum Endpoint {
       case INSTRUMENTS -> List.of("isin", "cursor", "limit");
       case CORPORATE_ACTIONS, MARKET_CLAIMS -> List.of("id", "cursor", "limit", "consistency");
       case ENTITLEMENTS -> List.of("id", "account", "cursor", "limit", "consistency");
-      case CORRECT_POSITION, CONFIRM_POSITIONS -> List.of("action_revision");
+      case ANNOUNCE_ACTION, WITHDRAW_ACTION, PAY_ACTION -> List.of(Wire.AFTER_REFUSAL);
+      case CORRECT_POSITION, CONFIRM_POSITIONS -> List.of("action_revision", Wire.AFTER_REFUSAL);
       case APPROVALS -> List.of("cursor");
       case SET_APPROVAL_RULE -> List.of("rule_revision");
       case ACTIONS -> List.of("from", "to", "actor", "client", "subject", "format");
