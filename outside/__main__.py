@@ -16,11 +16,13 @@ from .launcher import Launcher
 from .network import Network
 from .record import now
 from .recorder.session import record
+from .rig import dividends
 from .rig.machine import Resident, for_each
 from .rig.run import Plan, run
 
 _HERE = Path(__file__).parent
 _LEDGERS = _HERE / "ledgers.csv"
+_PAYING_LEDGERS = _HERE / "dividends.csv"
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -43,6 +45,10 @@ def _parser() -> argparse.ArgumentParser:
     recording = commands.add_parser("record", parents=[load], help="records a new network that is running elsewhere")
     recording.add_argument("--network", type=Path, required=True, help="the folder that provision wrote")
     recording.add_argument("--local", action="store_true", help="sends only moves within institutions")
+    paying = commands.add_parser("dividends", parents=[launching], help="pays dividends under faults, and replays them")
+    paying.add_argument("out", type=Path, help="a new folder for the record")
+    paying.add_argument("--seed", type=int, default=random.randrange(10**9), help="fresh unless given")
+    paying.add_argument("--rate", type=float, default=20, help="stories a second (default 20)")
     _add_acts(commands.add_parser("machine", parents=[launching], help="starts or strikes this machine's replicas"))
     commands.add_parser("check", help="checks a record").add_argument("out", type=Path)
     return parser
@@ -105,6 +111,10 @@ def main() -> int:
             asyncio.run(record(arguments.network, arguments.out, *load, _announce, arguments.local))
             audit_all(launcher, Network.read(arguments.network / "ledgers.csv"))
             return 0
+        case "dividends":
+            launcher = _prepare(arguments, arguments.out / "network", _PAYING_LEDGERS, [])
+            dividends.run(launcher, _PAYING_LEDGERS, arguments.seed, arguments.rate)
+            return 0 if report.print_dividends(arguments.out) else 1
         case "run":
             load = arguments.seed, arguments.rate, arguments.seconds
             faults = arguments.wrong_clocks, arguments.power_loss, arguments.roll and arguments.roll.absolute()

@@ -12,6 +12,7 @@ from . import (
     desk,
     disasters,
     durability,
+    entitlements,
     failover,
     fails,
     freshness,
@@ -125,6 +126,20 @@ LOSS_CHECKS: list[Check] = [
     loss.a_lost_match_ends,
     loss.new_instructions_settle,
 ]
+DIVIDEND_CHECKS: list[Check] = [
+    entitlements.work_crosses_each_record_time,
+    entitlements.cut_offs_are_true,
+    entitlements.entitlements_match_the_replay,
+    entitlements.each_account_is_paid_once,
+    entitlements.the_agent_pays_what_holders_get,
+]
+"""Their run has a record of its own."""
+_ACROSS_DIVIDENDS: list[Check] = [
+    settlement.both_or_neither,
+    conservation.reads_add_up,
+    conservation.omnibus_matches_parent,
+    durability.replicas_agree,
+]
 LEFT_OUT = "left-out.txt"
 """Names the groups of checks whose faults were not asked for. It is written before the run begins."""
 _EXAMPLES = 3
@@ -148,6 +163,12 @@ def print_verdicts(folder: Path) -> bool:
 
 def print_loss(folder: Path) -> bool:
     return _is_left_out(folder, "rebuild") or _judge(Evidence.read(folder / LOSS), "rebuild", LOSS_CHECKS)
+
+
+def print_dividends(folder: Path) -> bool:
+    evidence = Evidence.read(folder)
+    print("Faults:", dict(Counter(step.what for step in evidence.steps)))
+    return _judge(evidence, "dividends", DIVIDEND_CHECKS + _ACROSS_DIVIDENDS)
 
 
 def _is_left_out(folder: Path, group: str) -> bool:

@@ -17,6 +17,7 @@ ISINS = ("XS0000000017", "US0378331005", "US5949181045")
 CURRENCIES = ("USD", "EUR")
 ASSETS = ISINS + CURRENCIES
 _PLENTY, _LITTLE = 10**12, 600
+IN_ISSUE = 1000 * _PLENTY
 T = TypeVar("T")
 
 
@@ -93,7 +94,7 @@ class Market:
                 "reference": self.reference(root),
                 "account": account,
                 "asset": asset,
-                "amount": decimal(asset, 1000 * _PLENTY),
+                "amount": decimal(asset, IN_ISSUE),
             }
             required(await root.insist("set-up", "issues", issue))
         for ledger in self.network.institutions:

@@ -67,6 +67,24 @@ _LOCAL: dict[Story, float] = {trading.move: 1}
 """Writes that no neighbour sees, so that a ledger which loses one goes on, and does not freeze."""
 
 
+def connect(network_folder: Path, writer: Writer, seed: int) -> Market:
+    # asyncio warns of each write to a dead connection, which is routine here.
+    logging.getLogger("asyncio").setLevel(logging.ERROR)
+    network = Network.read(network_folder / "ledgers.csv")
+    clients = {name: Client.of_profile(network_folder / "clients" / f"{name}.json", writer) for name in network.ledgers}
+    for name, client in clients.items():
+        client.follows_the_epoch = name not in network.institutions
+    return Market(network, clients, seed)
+
+
+async def open_market(market: Market) -> list[asyncio.Task[None]]:
+    """Funds it, and returns the tasks that follow every client's events."""
+    await closing.await_quiet(market, 120)
+    following = [asyncio.create_task(client.follow()) for client in market.clients]
+    await market.open()
+    return following + [asyncio.create_task(d.client.follow()) for desks in market.desks.values() for d in desks]
+
+
 async def record(
     network_folder: Path,
     out: Path,
@@ -79,20 +97,11 @@ async def record(
     epilogue: Callable[[Market, Writer], Awaitable[None]] | None = None,
 ) -> None:
     """Calls `started` when the market is funded and the load begins. That goes on for as long as faults do."""
-    # asyncio warns of each write to a dead connection, which is routine here.
-    logging.getLogger("asyncio").setLevel(logging.ERROR)
-    network, writer = Network.read(network_folder / "ledgers.csv"), Writer(out)
-    clients = {name: Client.of_profile(network_folder / "clients" / f"{name}.json", writer) for name in network.ledgers}
-    for name, client in clients.items():
-        client.follows_the_epoch = name not in network.institutions
-    market = Market(network, clients, seed)
+    writer = Writer(out)
+    market = connect(network_folder, writer, seed)
     try:
-        await closing.await_quiet(market, 120)
-        background = [asyncio.create_task(client.follow()) for client in market.clients]
-        await market.open()
-        background += [asyncio.create_task(desk.client.follow()) for desks in market.desks.values() for desk in desks]
-        background += operators.watchers(market)
-        await asyncio.gather(*(client.insist("set-up", "upgrade") for client in clients.values()))
+        background = await open_market(market) + operators.watchers(market)
+        await asyncio.gather(*(client.insist("set-up", "upgrade") for client in market.operators.values()))
         started()
         await _trade(market, rate, seconds, local, is_striking)
         await closing.await_quiet(market, 120)

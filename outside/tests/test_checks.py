@@ -17,14 +17,14 @@ from ..checker.evidence import Evidence
 from ..checker.history import Instruction
 from ..checker.outages import Outages
 from ..checker.periods import final_means_over
-from ..checker.report import CHECKS, LOSS_CHECKS, verdict
+from ..checker.report import CHECKS, DIVIDEND_CHECKS, LOSS_CHECKS, verdict
 from ..checker.reporting import statements_stand
 from ..network import marker, units
 from ..record import Call, Json, from_rfc3339, to_rfc3339
 from ..rig.power import Supply, build_library
 from ..scan import Scan, on_its_card, scan
 from ..timeline import REBUILT, Step
-from . import doctoring, doctoring_disasters, doctoring_named, doctoring_staged
+from . import doctoring, doctoring_disasters, doctoring_dividends, doctoring_named, doctoring_staged
 
 SAMPLE = Evidence.read(Path(__file__).parent / "sample")
 STAGED = Evidence.read(Path(__file__).parent / "staged")
@@ -32,6 +32,7 @@ STAGED = Evidence.read(Path(__file__).parent / "staged")
 NAMED = Evidence.read(Path(__file__).parent / "named")
 """Some of the trades by name of a run with every disaster, and all that bears on them."""
 LOSS = Evidence.read(Path(__file__).parent / "loss")
+DIVIDENDS = Evidence.read(Path(__file__).parent / "dividends")
 RECORDED_FAULTS = {lookups.a_booked_leg_is_told: 11, lookups.look_ups_are_fresh: 2}
 """The release that was recorded refused look-ups of trades that it knew to have settled, or called them overdue."""
 SAMPLES = [
@@ -39,8 +40,9 @@ SAMPLES = [
     (STAGED, doctoring_staged.DOCTORS),
     (NAMED, doctoring_named.DOCTORS + doctoring_disasters.DOCTORS),
     (LOSS, doctoring_disasters.LOSS_DOCTORS),
+    (DIVIDENDS, doctoring_dividends.DOCTORS),
 ]
-ALL = [check for checks in (*CHECKS.values(), LOSS_CHECKS) for check in checks]
+ALL = [check for checks in (*CHECKS.values(), LOSS_CHECKS, DIVIDEND_CHECKS) for check in checks]
 
 
 def faults(cases: list[str | None]) -> int:

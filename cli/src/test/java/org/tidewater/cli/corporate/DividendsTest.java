@@ -179,6 +179,7 @@ class DividendsTest {
   @Test
   @Order(5)
   void aRebuiltHolderIsPaidOnceByThePositionsThatItsOperatorConfirms() throws Exception {
+    String agent = live.succeed("balances --ledger birch paying-agent");
     terminal.follow(Manual.read("docs/operate/backups.md").under("Restore a backup"));
     terminal.type("./tidewater up");
     live.adoptProcesses();
@@ -198,7 +199,7 @@ class DividendsTest {
     LiveNetwork.await("it is paid again", () -> at(ALDER).status() == Status.PAID);
     assertThat(paid(ALDER, ACCOUNT)).containsExactly(proceedsOf(POSITIONS.get(ALDER)));
     assertThat(paid(ALDER, DESK)).containsExactly(proceedsOf(SET_ASIDE));
-    assertThat(live.succeed("balances --ledger birch paying-agent")).doesNotContain(" USD ");
+    assertThat(live.succeed("balances --ledger birch paying-agent")).isEqualTo(agent);
     assertAudited();
   }
 

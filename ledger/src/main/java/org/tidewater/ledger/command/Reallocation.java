@@ -1,5 +1,7 @@
 package org.tidewater.ledger.command;
 
+import java.util.Objects;
+import org.tidewater.protocol.value.Leg;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -42,9 +44,11 @@ public record Reallocation(int number, int first) {
   }
 
   private static boolean hasTheSum(@Nullable Split one, @Nullable Split other) {
-    return one == null || other == null
-        ? one == null && other == null
-        : one.leg().simplified().equals(other.leg().simplified());
+    return Objects.equals(sumOf(one), sumOf(other));
+  }
+
+  private static @Nullable Leg sumOf(@Nullable Split split) {
+    return split == null ? null : split.leg().simplified();
   }
 
   /** For one that {@link #sharesTerms}: whether it is a copy of version 0. */
