@@ -15,6 +15,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Pacing by lag](pacing-by-lag.md) | Can one mechanism replace the five controls on overload? |
 | [Windows, not rates](pacing-by-window.md) | Why did a short stall cost a minute, and how is a crowd started? |
 | [Cold starts](cold-starts.md) | What does a process need before it can carry half of its capacity? |
+| [Where the time goes](where-the-time-goes.md) | What holds the full network, and how far is that from the hardware's limit? |
 | [One line](one-line.md) | How do two ledgers refuse the same trades by name, with no word between them? |
 | [The wait while uncovered](uncovered-wait.md) | Can a bookmark take the place of an uncovered ledger's tags? |
 | [A pact of two](pact.md) | How can a replica restart beside a dead peer, if its disk may be old? |
@@ -30,6 +31,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Gridlock](gridlock.md) | Can a ring of trades with no spare cash settle? No design that we tried keeps the promises. |
 | [Secrets and links](secrets-and-links.md) | How are secrets derived, and what must links carry, for matching, rebuilds and rolling upgrades? |
 | [Rebuilding](rebuilding.md) | How can a ledger that has forgotten its last work learn it from its neighbours? |
+| [Rebuilding in step](rebuilding-in-step.md) | How does a hub or a root take millions of lost settlements within its usual heap? |
 | [Wide disasters](wide-disasters.md) | How do both ends of a link compare their balances, and what did losing any set of ledgers show? |
 | [Lost matches](lost-matches.md) | How does a rebuilt ledger know which instructions were matched? |
 | [Epochs](epochs.md) | What may a request from before a loss still do? |

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.HoldingLookahead;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Foresight;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.config.Role;
@@ -112,25 +113,28 @@ final class Lookahead {
     if (parties == null || !(request.order() instanceof Order.Settle order)) {
       return;
     }
-    if (order.byName() != null) {
+    Foresight.Guess guess = Foresight.guessOf(request);
+    if (order.byName() != null && guess == null) {
       parties.instruction(request, order);
       return;
     }
     HashLock hash =
-        order.ticket() != null
-            ? order.ticket().hash()
-            : request.secret() != null
-                ? context
-                    .hasher()
-                    .hash(
-                        context
-                            .seals()
-                            .marked(
-                                request.secret(),
-                                request.client(),
-                                request.reference(),
-                                context.hasher()))
-                : null;
+        guess != null
+            ? guess.hash()
+            : order.ticket() != null
+                ? order.ticket().hash()
+                : request.secret() != null
+                    ? context
+                        .hasher()
+                        .hash(
+                            context
+                                .seals()
+                                .marked(
+                                    request.secret(),
+                                    request.client(),
+                                    request.reference(),
+                                    context.hasher()))
+                    : null;
     if (hash == null || !context.ladder().admits(nowMillis, order.deadline())) {
       return;
     }

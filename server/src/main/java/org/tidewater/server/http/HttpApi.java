@@ -31,6 +31,7 @@ import org.tidewater.server.http.connection.HeadRequests;
 import org.tidewater.server.http.connection.HttpConnection;
 import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.connection.ShortBody;
+import org.tidewater.server.http.connection.Spelling;
 import org.tidewater.server.http.control.ApprovalEndpoints;
 import org.tidewater.server.http.control.CounterpartyEndpoints;
 import org.tidewater.server.http.control.CredentialEndpoints;
@@ -82,6 +83,7 @@ public final class HttpApi {
   private final byte[] openApi = readOpenApi();
   private final ProcedureEndpoints procedures = new ProcedureEndpoints();
   private final ConnectionRoom room;
+  private final Spelling spelling;
   private final UpgradeEndpoints upgrade;
 
   /**
@@ -98,7 +100,9 @@ public final class HttpApi {
       KnownOperators knownOperators,
       Function<LedgerName, LedgerKey> keys,
       Upgrades upgrades,
-      long descriptors) {
+      long descriptors,
+      boolean hasSpareCore) {
+    this.spelling = new Spelling(hasSpareCore);
     this.upgrade = new UpgradeEndpoints(upgrades);
     this.writes = new Writes(keys);
     this.uploadStarts = new UploadStarts(keys);
@@ -114,7 +118,7 @@ public final class HttpApi {
   public void configure(ChannelPipeline pipeline) {
     Channel channel = pipeline.channel();
     room.enter(channel);
-    HttpConnection connection = new HttpConnection(channel, room);
+    HttpConnection connection = new HttpConnection(channel, room, spelling);
     pipeline.addLast(
         // One turn's replies leave as one TLS record and one system call.
         new FlushConsolidationHandler(
