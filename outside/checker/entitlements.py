@@ -142,4 +142,5 @@ def the_agent_pays_what_holders_get(evidence: Evidence) -> Cases:
             if account == _AGENT and posting.movement["kind"] == "trade" and len(asset) == 3:
                 paid[asset] -= posting.amount
         yield f"{ledger} has {dict(left)} left in income" if any(left.values()) else None
-    yield None if paid == owed else f"the agent paid {dict(paid)}, where {dict(owed)} was owed"
+    for currency in {*owed, *paid}:
+        yield None if paid[currency] == owed[currency] else f"{paid[currency]} {currency} paid, {owed[currency]} owed"

@@ -37,7 +37,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Base64;
 import org.tidewater.api.json.CorporateAction;
-import org.tidewater.ledger.command.CorporateAction.Tried;
 import org.tidewater.ledger.command.CorporateAction.Confirm;
 import org.tidewater.ledger.command.CorporateAction.Correct;
 import org.tidewater.ledger.command.CorporateAction.Pay;
@@ -191,8 +190,7 @@ public record CorporateEndpoints(Request request, Reply reply) {
   }
 
   private void write(org.tidewater.ledger.command.CorporateAction word) {
-    long afterRefusal = request.number(Wire.AFTER_REFUSAL, 0, Long.MAX_VALUE, 0);
-    Write.submit(request.caller(), new Tried(request.caller().client(), afterRefusal, word), reply);
+    Write.submit(request.caller(), word, reply);
   }
 
   private void show(Function<LedgerReader, Object> view) {
