@@ -2,7 +2,6 @@ package org.tidewater.api.json;
 
 import org.jspecify.annotations.Nullable;
 import java.util.List;
-import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 
 /**
  * A dividend or a coupon, as one ledger has it. From {@code position} on, the fields are the whole
@@ -50,9 +49,7 @@ public record CorporateAction(
     SUSPENSE("a settlement that is in suspense"),
     CONFIRMATION("an operator to confirm the positions"),
     CORRECTION("an operator to correct the positions"),
-    CHILD("a child that is being rebuilt, or has yet to upgrade"),
-    @JsonEnumDefaultValue
-    OTHER("something that this release does not know");
+    CHILD("a child that is being rebuilt, or has yet to upgrade");
 
     private final String text;
 

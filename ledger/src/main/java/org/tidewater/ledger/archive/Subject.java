@@ -6,6 +6,7 @@ import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.CredentialName;
 import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Order;
@@ -97,6 +98,12 @@ public record Subject(int kind, String owner, String text) {
     card.write(out);
     return new Subject(
         41, sender.value(), HexFormat.of().formatHex(Sha256.newDigest().digest(out.toArray())));
+  }
+
+  public static Subject of(CorporateAction.Tried tried) {
+    ByteWriter out = new ByteWriter();
+    tried.word().write(out);
+    return new Subject(62, tried.client().value(), HexFormat.of().formatHex(out.toArray()));
   }
 
   /** As in {@link Command.TurnedAway}. */

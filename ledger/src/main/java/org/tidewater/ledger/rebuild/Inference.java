@@ -28,6 +28,7 @@ import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Vouchers;
 
 /** Works out from the {@link Evidence} what has settled, whose it is, and what nobody can know. */
 final class Inference {
@@ -287,8 +288,14 @@ final class Inference {
     return true;
   }
 
-  /** Otherwise a child could make value, by owning up to a payment that it cannot meet. */
+  /**
+   * Otherwise a child could make value, by owning up to a payment that it cannot meet. Its vouchers
+   * may be credited again only once this is known, and their debit then waits in suspense.
+   */
   private boolean canPay(@Nullable Witness payer, Leg leg) {
+    if (payer != null && Vouchers.isOne(leg.asset())) {
+      return true;
+    }
     return payer != null
         && book.omnibusOf(payer.name()).available(leg.asset())
                 + gains.getOrDefault(new Holding(HolderCode.of(payer.name()), leg.asset()), 0L)

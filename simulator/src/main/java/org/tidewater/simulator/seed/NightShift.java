@@ -61,6 +61,7 @@ final class NightShift {
   private final boolean handsLegsDown;
 
   private final Map<LedgerName, Integer> waitedMillis = new HashMap<>();
+  private final Set<Alarm> expected = EnumSet.copyOf(EXPECTED);
   private Runnable chore = () -> {};
 
   NightShift(Simulation simulation, PaperTrail clients, boolean handsLegsDown) {
@@ -68,6 +69,11 @@ final class NightShift {
     this.simulation = simulation;
     this.cluster = simulation.cluster();
     this.clients = clients;
+  }
+
+  /** For a stage that sees to this alarm itself. */
+  void expect(Alarm alarm) {
+    expected.add(alarm);
   }
 
   /** Something more to do on every round. */
@@ -286,7 +292,7 @@ final class NightShift {
   private void reopen(LedgerName ledger) {
     LedgerReader books = cluster.books(ledger);
     Set<Alarm> alarms = books.health(books.nowMillis()).alarms().keySet();
-    if (!EXPECTED.containsAll(alarms)) {
+    if (!expected.containsAll(alarms)) {
       throw Promise.CONSERVATION.broken("after a disaster, " + ledger + " raised " + alarms);
     }
     clients.operate(ledger, new Command.ClearAlarms(books.alarmRevision()));

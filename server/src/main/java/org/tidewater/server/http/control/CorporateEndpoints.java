@@ -37,6 +37,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Base64;
 import org.tidewater.api.json.CorporateAction;
+import org.tidewater.ledger.command.CorporateAction.Tried;
 import org.tidewater.ledger.command.CorporateAction.Confirm;
 import org.tidewater.ledger.command.CorporateAction.Correct;
 import org.tidewater.ledger.command.CorporateAction.Pay;
@@ -190,7 +191,8 @@ public record CorporateEndpoints(Request request, Reply reply) {
   }
 
   private void write(org.tidewater.ledger.command.CorporateAction word) {
-    Write.submit(request.caller(), word, reply);
+    long afterRefusal = request.number(Wire.AFTER_REFUSAL, 0, Long.MAX_VALUE, 0);
+    Write.submit(request.caller(), new Tried(request.caller().client(), afterRefusal, word), reply);
   }
 
   private void show(Function<LedgerReader, Object> view) {

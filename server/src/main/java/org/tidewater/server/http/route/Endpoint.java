@@ -294,7 +294,7 @@ public enum Endpoint {
       case CORPORATE_ACTIONS, MARKET_CLAIMS -> List.of("id", "cursor", "limit", "consistency");
       case ENTITLEMENTS -> List.of("id", "account", "cursor", "limit", "consistency");
       case ANNOUNCE_ACTION, WITHDRAW_ACTION, PAY_ACTION -> List.of(Wire.AFTER_REFUSAL);
-      case CORRECT_POSITION, CONFIRM_POSITIONS -> List.of("action_revision", Wire.AFTER_REFUSAL);
+      case CORRECT_POSITION, CONFIRM_POSITIONS -> List.of(Wire.AFTER_REFUSAL, "action_revision");
       case APPROVALS -> List.of("cursor");
       case SET_APPROVAL_RULE -> List.of("rule_revision");
       case ACTIONS -> List.of("from", "to", "actor", "client", "subject", "format");
