@@ -1,6 +1,5 @@
 package org.tidewater.cli;
 
-import org.tidewater.cli.corporate.CorporateActionCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
@@ -40,6 +39,7 @@ import org.tidewater.cli.client.StatementCommand;
 import org.tidewater.cli.client.TransferCommand;
 import org.tidewater.cli.client.UnmatchedCommand;
 import org.tidewater.cli.client.WhoAmICommand;
+import org.tidewater.cli.corporate.CorporateActionCommand;
 import org.tidewater.cli.demo.DemoCommand;
 import org.tidewater.cli.membership.AdmitCommand;
 import org.tidewater.cli.membership.CertificateCommand;

@@ -1,28 +1,31 @@
 package org.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.Random;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Map;
-import java.util.HashMap;
-import org.tidewater.protocol.value.HashLock;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Arrays;
-import org.tidewater.ledger.view.ActionView;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tidewater.ledger.view.ActionView;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.HashLock;
 
 /** What the depository can tell of a holding, from the vouchers that are sold for one dividend. */
 class DividendAmountsTest {
   private static final int HOLDERS = 40;
 
-  /** The manual quotes these figures. Proceeds are from 1,000 to 1,000,000 euros, evenly by size. */
+  /**
+   * The manual quotes these figures. Proceeds are from 1,000 to 1,000,000 euros, evenly by size.
+   */
   @ParameterizedTest
   @CsvSource({"0, 40, 0, 0", "1000000, 0, 16, 6", "10000000, 0, 29, 10"})
-  void onlyCashThatIsKeptInIncomeBlursIt(long keptCents, int exact, int unseen, long medianPercent) {
+  void onlyCashThatIsKeptInIncomeBlursIt(
+      long keptCents, int exact, int unseen, long medianPercent) {
     double[] errors =
         new Random(1)
             .doubles(HOLDERS, 0, 3)

@@ -1,8 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.command.Split;
-import org.tidewater.ledger.command.Refusal;
-import org.tidewater.ledger.command.Reallocation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
@@ -23,8 +20,11 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartRule;
+import org.tidewater.ledger.command.Reallocation;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.config.Rules;
@@ -322,7 +322,8 @@ class PartialSettlementTest extends NamedDesks {
     Order next =
         Reallocation.of(old, number, Split.of(SHARE, new Amount(1_600), account), old.cash());
     return net.apply(
-        "alpha", new Command.Instruct(TestNetwork.CLIENT, sale.first.reference(), next, net.drawSecret()));
+        "alpha",
+        new Command.Instruct(TestNetwork.CLIENT, sale.first.reference(), next, net.drawSecret()));
   }
 
   @Test

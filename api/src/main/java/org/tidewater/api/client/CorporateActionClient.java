@@ -1,19 +1,19 @@
 package org.tidewater.api.client;
 
-import org.jspecify.annotations.Nullable;
-import org.tidewater.api.json.Json;
-import org.tidewater.api.json.Done;
-import org.tidewater.api.json.CorporateAction;
-import org.tidewater.api.json.Consistency;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.CorporateAction;
 import org.tidewater.api.json.CorporateAction.Claims;
 import org.tidewater.api.json.CorporateAction.Entitlements;
 import org.tidewater.api.json.CorporateAction.Page;
+import org.tidewater.api.json.Done;
+import org.tidewater.api.json.Json;
 import tools.jackson.databind.ObjectReader;
 
 /**
- * Dividends and coupons. Any ledger of the securities tree shows them, and the depository's operator
- * announces and pays them. Each write is a new try, and is safe to make again.
+ * Dividends and coupons. Any ledger of the securities tree shows them, and the depository's
+ * operator announces and pays them. Each write is a new try, and is safe to make again.
  */
 public final class CorporateActionClient {
   private static final String PATH = "corporate-actions";
@@ -47,7 +47,8 @@ public final class CorporateActionClient {
 
   public CompletableFuture<Claims> claims(
       String id, @Nullable String cursor, Consistency consistency) {
-    return get(new Query(PATH + "/claims").with("id", id).with("cursor", cursor), consistency, CLAIMS);
+    return get(
+        new Query(PATH + "/claims").with("id", id).with("cursor", cursor), consistency, CLAIMS);
   }
 
   public CompletableFuture<Done> announce(CorporateAction.Terms terms) {

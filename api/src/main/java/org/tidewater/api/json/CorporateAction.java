@@ -1,7 +1,7 @@
 package org.tidewater.api.json;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A dividend or a coupon, as one ledger has it. From {@code position} on, the fields are the whole
@@ -111,12 +111,16 @@ public record CorporateAction(
 
   /** Some accounts' parts, in order of account. A page may be empty, and still have a next. */
   public record Entitlements(
-      Terms terms, List<Entitlement> entitlements, @Nullable String next, Consistency consistency) {}
+      Terms terms,
+      List<Entitlement> entitlements,
+      @Nullable String next,
+      Consistency consistency) {}
 
   /**
    * A trade that settled on the other side of the record time than it was struck. Nothing pays it.
    *
-   * @param owes true if this account owes the amount to its counterparty, and false if it is owed it
+   * @param owes true if this account owes the amount to its counterparty, and false if it is owed
+   *     it
    */
   public record Claim(
       String client,

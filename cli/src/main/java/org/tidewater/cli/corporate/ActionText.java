@@ -1,13 +1,13 @@
 package org.tidewater.cli.corporate;
 
-import java.util.Objects;
-import java.util.List;
-import org.tidewater.api.json.Json;
-import org.tidewater.cli.client.DocumentText;
-import java.util.stream.Collectors;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.tidewater.api.json.CorporateAction;
 import org.tidewater.api.json.CorporateAction.Terms;
+import org.tidewater.api.json.Json;
+import org.tidewater.cli.client.DocumentText;
 
 /** Corporate actions as a person reads them. */
 final class ActionText {

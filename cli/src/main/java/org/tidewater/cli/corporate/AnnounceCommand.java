@@ -1,29 +1,30 @@
 package org.tidewater.cli.corporate;
 
-import java.io.IOException;
 import static java.util.Objects.requireNonNull;
-import java.time.ZoneOffset;
-import org.tidewater.ledger.rulebook.Rulebook;
-import org.tidewater.cli.client.RelativeDeadline;
+
+import java.io.IOException;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import org.tidewater.cli.client.LedgerCommand;
-import org.tidewater.api.client.LedgerClient;
 import java.time.Instant;
-import org.tidewater.files.instruct.DecimalMark;
-import org.tidewater.files.instruct.DateOrder;
-import org.tidewater.server.translate.CorporateViews;
-import org.tidewater.files.instruct.CorporateActionFile;
-import java.util.function.Consumer;
-import org.tidewater.api.json.Consistency;
-import java.util.concurrent.CompletionException;
-import java.util.ArrayList;
-import org.tidewater.api.json.ApiException;
-import org.tidewater.api.json.ApiError;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.CorporateAction;
 import org.tidewater.api.json.CorporateAction.Terms;
+import org.tidewater.cli.client.LedgerCommand;
+import org.tidewater.cli.client.RelativeDeadline;
+import org.tidewater.files.instruct.CorporateActionFile;
+import org.tidewater.files.instruct.DateOrder;
+import org.tidewater.files.instruct.DecimalMark;
+import org.tidewater.ledger.rulebook.Rulebook;
+import org.tidewater.server.translate.CorporateViews;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -42,7 +43,10 @@ final class AnnounceCommand extends LedgerCommand {
     "--type", "--isin", "--currency", "--rate", "--record-date", "--payment-date", "--ex-date"
   };
 
-  @Parameters(arity = "0..1", paramLabel = "ID", description = "Your name for it, of up to 16 characters.")
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "ID",
+      description = "Your name for it, of up to 16 characters.")
   private @Nullable String id;
 
   @Option(names = "--type", paramLabel = "dividend|coupon", description = "Default: dividend.")
@@ -117,7 +121,8 @@ final class AnnounceCommand extends LedgerCommand {
       return;
     }
     refuseIdle("without --file", "--decimal-mark", "--date-order", "--zone");
-    for (String option : List.of("--isin", "--currency", "--rate", "--record-date", "--paying-ledger")) {
+    for (String option :
+        List.of("--isin", "--currency", "--rate", "--record-date", "--paying-ledger")) {
       require(isGiven(option), "give " + option);
     }
   }

@@ -1,15 +1,15 @@
 package org.tidewater.cli.corporate;
 
-import org.tidewater.cli.client.ProcedureCommand;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import java.util.List;
-import org.tidewater.cli.client.LedgerCommand;
 import org.tidewater.api.client.LedgerClient;
-import org.tidewater.cli.client.Freshness;
 import org.tidewater.api.json.Consistency;
-import java.util.ArrayList;
 import org.tidewater.api.json.CorporateAction;
+import org.tidewater.cli.client.Freshness;
+import org.tidewater.cli.client.LedgerCommand;
+import org.tidewater.cli.client.ProcedureCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -141,7 +141,11 @@ public final class CorporateActionCommand {
         description = "An account, or @CHILD.")
     private String account = "";
 
-    @Option(names = "--position", required = true, paramLabel = "DECIMAL", description = "How many.")
+    @Option(
+        names = "--position",
+        required = true,
+        paramLabel = "DECIMAL",
+        description = "How many.")
     private String position = "";
 
     @Override
@@ -170,7 +174,9 @@ public final class CorporateActionCommand {
     }
   }
 
-  /** The write has been answered, so a parent that is cut off must not make it look as if it failed. */
+  /**
+   * The write has been answered, so a parent that is cut off must not make it look as if it failed.
+   */
   static CorporateAction find(LedgerClient client, String id) {
     return client.corporateActions().find(id, Consistency.AS_IT_STANDS).join();
   }

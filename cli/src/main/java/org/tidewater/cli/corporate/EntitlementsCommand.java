@@ -1,23 +1,23 @@
 package org.tidewater.cli.corporate;
 
-import java.io.IOException;
-import org.tidewater.api.disk.WholeFile;
-import java.nio.file.Path;
-import java.io.OutputStream;
-import org.jspecify.annotations.Nullable;
-import java.util.Locale;
-import java.util.List;
-import org.tidewater.cli.client.LedgerCommand;
-import org.tidewater.api.client.LedgerClient;
-import org.tidewater.api.json.Json;
-import org.tidewater.cli.client.Freshness;
-import org.tidewater.cli.client.DocumentText;
-import java.util.function.Consumer;
-import java.util.ArrayList;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.disk.WholeFile;
 import org.tidewater.api.json.CorporateAction.Entitlement;
 import org.tidewater.api.json.CorporateAction.Entitlements;
+import org.tidewater.api.json.Json;
+import org.tidewater.cli.client.DocumentText;
+import org.tidewater.cli.client.Freshness;
+import org.tidewater.cli.client.LedgerCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -58,7 +58,8 @@ final class EntitlementsCommand extends LedgerCommand {
             + "\n"
             + (all.isEmpty()
                 ? "No account here has a position."
-                : DocumentText.table(headings, all.stream().map(EntitlementsCommand::cells).toList(), 2))
+                : DocumentText.table(
+                    headings, all.stream().map(EntitlementsCommand::cells).toList(), 2))
             + freshness.caveat());
     return true;
   }
@@ -77,7 +78,11 @@ final class EntitlementsCommand extends LedgerCommand {
     Entitlements page;
     String cursor = null;
     do {
-      page = client.corporateActions().entitlements(id, account, cursor, freshness.consistency()).join();
+      page =
+          client
+              .corporateActions()
+              .entitlements(id, account, cursor, freshness.consistency())
+              .join();
       page.entitlements().forEach(action);
       cursor = page.next();
     } while (cursor != null);

@@ -1,7 +1,5 @@
 package org.tidewater.cli.network;
 
-import org.tidewater.protocol.value.Tree;
-import org.tidewater.network.topology.Member;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,9 +9,11 @@ import org.tidewater.network.holding.Holding;
 import org.tidewater.network.holding.Instruments;
 import org.tidewater.network.holding.LedgerAccount;
 import org.tidewater.network.topology.LedgerKind;
+import org.tidewater.network.topology.Member;
 import org.tidewater.network.topology.Topology;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
 
 /** What {@code up} gives every institution, and the commands that it suggests. */
 record StarterHoldings(Topology topology) {

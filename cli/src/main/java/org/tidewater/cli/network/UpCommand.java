@@ -36,7 +36,8 @@ public final class UpCommand implements Callable<Integer> {
   @Option(
       names = "--network",
       paramLabel = "FILE",
-      description = "A ledgers.csv (default: two institutions, a custodian, a bank, a paying ledger and the roots).")
+      description =
+          "A ledgers.csv (default: two institutions, a custodian, a bank, a paying ledger and the roots).")
   @Nullable Path shape;
 
   @Option(names = "--replicas", paramLabel = "N", description = "3 (the default) or 5.")

@@ -1,12 +1,10 @@
 package org.tidewater.cli.console;
 
-import static org.tidewater.cli.live.LiveNetwork.CASH;
-import static org.tidewater.cli.live.LiveNetwork.MERIDIAN;
-import org.tidewater.api.json.MoveRequest;
-import org.tidewater.api.json.CredentialRole;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.cli.live.LiveNetwork.ALDER;
 import static org.tidewater.cli.live.LiveNetwork.BIRCH;
+import static org.tidewater.cli.live.LiveNetwork.CASH;
+import static org.tidewater.cli.live.LiveNetwork.MERIDIAN;
 import static org.tidewater.cli.live.LiveNetwork.SHARES;
 
 import java.nio.file.Files;
@@ -18,7 +16,9 @@ import java.time.ZoneOffset;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.openqa.selenium.Keys;
+import org.tidewater.api.json.CredentialRole;
 import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.MoveRequest;
 import org.tidewater.cli.live.LiveNetwork;
 import org.tidewater.cli.live.Programs;
 import org.tidewater.protocol.value.LedgerName;
@@ -84,14 +84,16 @@ class ConsoleSetUpTest extends ConsoleFixture {
     browser.sees("#corporate-actions", "Nothing is announced");
     String record = Instant.now().plusSeconds(20).toString();
     browser.fill("#announce-action", "id", "div-1", "isin", SHARES.code(), "currency", "usd");
-    browser.fill("#announce-action", "rate", "0.00004", "record_date", record, "paying_ledger", "birch");
+    browser.fill(
+        "#announce-action", "rate", "0.00004", "record_date", record, "paying_ledger", "birch");
     browser.click("#announce-action", "Announce");
     browser.sees("#corporate-actions", "Announced", "80,000.00");
     live.client(BIRCH)
         .move(MoveRequest.of("issuer", LiveNetwork.ACCOUNT, "paying-agent", CASH, 80_000_00))
         .join();
     LiveNetwork.await(
-        "it is recorded", () -> live.succeed("corporate-action list --ledger meridian").contains("recorded"));
+        "it is recorded",
+        () -> live.succeed("corporate-action list --ledger meridian").contains("recorded"));
 
     browser.fill("#pay-action", "id", "div-1", "total", "8,000.00");
     browser.click("#pay-action", "Pay");

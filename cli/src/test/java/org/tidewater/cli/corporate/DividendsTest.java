@@ -1,27 +1,6 @@
 package org.tidewater.cli.corporate;
 
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import org.tidewater.cli.manual.Terminal;
-import org.tidewater.api.json.Suspense;
-import java.nio.file.Path;
-import org.tidewater.api.client.OperatorClient;
-import org.tidewater.cli.local.NodeProcess;
-import org.tidewater.cli.layout.NetworkFolder;
-import org.tidewater.api.json.MoveRequest;
-import java.util.Map;
-import org.tidewater.cli.manual.Manual;
-import org.tidewater.cli.live.LiveNetwork;
-import java.util.List;
-import org.tidewater.protocol.value.LedgerName;
-import java.time.Instant;
-import java.io.IOException;
-import java.util.HashMap;
-import java.nio.file.Files;
-import org.tidewater.api.json.Consistency;
-import java.math.BigDecimal;
-import org.junit.jupiter.api.BeforeAll;
 import static org.tidewater.cli.live.LiveNetwork.ACCOUNT;
 import static org.tidewater.cli.live.LiveNetwork.ALDER;
 import static org.tidewater.cli.live.LiveNetwork.BIRCH;
@@ -30,18 +9,39 @@ import static org.tidewater.cli.live.LiveNetwork.HARBOR;
 import static org.tidewater.cli.live.LiveNetwork.MERIDIAN;
 import static org.tidewater.cli.live.LiveNetwork.SHARES;
 
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.api.client.OperatorClient;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.CorporateAction;
 import org.tidewater.api.json.CorporateAction.Entitlement;
 import org.tidewater.api.json.CorporateAction.Status;
 import org.tidewater.api.json.CorporateAction.Wait;
+import org.tidewater.api.json.MoveRequest;
+import org.tidewater.api.json.Suspense;
+import org.tidewater.cli.layout.NetworkFolder;
+import org.tidewater.cli.live.LiveNetwork;
 import org.tidewater.cli.live.Trading;
+import org.tidewater.cli.local.NodeProcess;
+import org.tidewater.cli.manual.Manual;
+import org.tidewater.cli.manual.Terminal;
+import org.tidewater.protocol.value.LedgerName;
 
 /**
  * One dividend on real processes, from its announcement to a rebuild after its payment. The steps
@@ -77,7 +77,8 @@ class DividendsTest {
   @Test
   @Order(1)
   void aWrongAnnouncementIsRefusedAndChangesNothing() {
-    String announce = "corporate-action announce bad --ledger meridian --currency USD --paying-ledger birch";
+    String announce =
+        "corporate-action announce bad --ledger meridian --currency USD --paying-ledger birch";
     String isin = announce + " --isin " + SHARES;
 
     assertThat(live.fail(announce + " --isin US0378331005 --rate 1 --record-date 1h"))
@@ -87,7 +88,8 @@ class DividendsTest {
     assertThat(live.fail(isin + " --rate 2% --record-date 1h")).contains("no percentage");
     assertThat(live.fail(isin.replace("meridian", "harbor") + " --rate 1 --record-date 1h"))
         .contains("not_a_root");
-    assertThat(live.succeed("corporate-action list --ledger alder")).contains("no corporate action");
+    assertThat(live.succeed("corporate-action list --ledger alder"))
+        .contains("no corporate action");
   }
 
   @Test
@@ -108,11 +110,13 @@ class DividendsTest {
               dropped;dividend;%1$s;USD;1,5;%3$s
               """
                   .formatted(SHARES, RATE.replace('.', ','), record));
-      live.succeed("corporate-action announce --ledger meridian --paying-ledger birch --file " + file);
+      live.succeed(
+          "corporate-action announce --ledger meridian --paying-ledger birch --file " + file);
       live.succeed("corporate-action withdraw --ledger meridian dropped");
       assertThat(live.fail("corporate-action pay --ledger meridian div-1 --total 1"))
           .contains("action_conflict");
-      LiveNetwork.await("the record time is near", () -> Instant.now().plusSeconds(2).isAfter(record));
+      LiveNetwork.await(
+          "the record time is near", () -> Instant.now().plusSeconds(2).isAfter(record));
       restartLeader(MERIDIAN);
       restartLeader(ALDER);
       LiveNetwork.await("it is recorded", () -> at(ALDER).status() == Status.RECORDED);
@@ -121,7 +125,8 @@ class DividendsTest {
     }
 
     POSITIONS.putAll(Map.of(ALDER, OPENING - SET_ASIDE, BIRCH, OPENING));
-    List<Trading.Deal> before = deals.stream().filter(deal -> !cutOff(deal).isAfter(record)).toList();
+    List<Trading.Deal> before =
+        deals.stream().filter(deal -> !cutOff(deal).isAfter(record)).toList();
     for (Trading.Deal deal : before) {
       POSITIONS.merge(deal.seller(), -deal.quantity(), Long::sum);
       POSITIONS.merge(deal.buyer(), deal.quantity(), Long::sum);
@@ -132,7 +137,8 @@ class DividendsTest {
     // Each side of a trade that was struck before the record time and settled after it has a claim.
     assertThat(claims(ALDER))
         .isNotEmpty()
-        .containsExactlyInAnyOrderElementsOf(claims(BIRCH).stream().map(amount -> -amount).toList());
+        .containsExactlyInAnyOrderElementsOf(
+            claims(BIRCH).stream().map(amount -> -amount).toList());
   }
 
   @Test
@@ -146,11 +152,14 @@ class DividendsTest {
         "birch is asked for cash",
         () -> live.client(BIRCH).status(false).join().alarms().containsKey("paying_agent_short"));
     assertThat(at(ALDER).waitsFor()).isEqualTo(Wait.CASH);
-    assertThat(live.succeed("balances --ledger alder corporate-actions/income")).contains("XVDUEUSD");
+    assertThat(live.succeed("balances --ledger alder corporate-actions/income"))
+        .contains("XVDUEUSD");
 
     restartLeader(HARBOR);
     live.succeed("open --ledger birch paying-agent");
-    live.client(BIRCH).move(MoveRequest.of("issuer", ACCOUNT, "paying-agent", CASH, 74_000_00)).join();
+    live.client(BIRCH)
+        .move(MoveRequest.of("issuer", ACCOUNT, "paying-agent", CASH, 74_000_00))
+        .join();
 
     for (LedgerName holder : List.of(ALDER, BIRCH)) {
       LiveNetwork.await(holder + " is paid", () -> at(holder).status() == Status.PAID);
@@ -164,7 +173,8 @@ class DividendsTest {
   @Order(4)
   void aDeskSeesOnlyItsOwnPart() {
     Path desk = folder.resolve("desk.json");
-    live.succeed("credential issue small --role reader --account funds --ledger alder --out " + desk);
+    live.succeed(
+        "credential issue small --role reader --account funds --ledger alder --out " + desk);
 
     assertThat(live.succeed("corporate-action entitlements div-1 --profile " + desk))
         .containsPattern(DESK + " +paid +777 +0.02 +0.008749")
@@ -172,7 +182,8 @@ class DividendsTest {
     assertThat(live.succeed("corporate-action list --json --profile " + desk))
         .contains("div-1", "withdrawn")
         .doesNotContain("position", "proceeds");
-    assertThat(live.succeed("corporate-action claims div-1 --profile " + desk)).contains("No trade");
+    assertThat(live.succeed("corporate-action claims div-1 --profile " + desk))
+        .contains("No trade");
   }
 
   /** The backup is from before the announcement, and the move before the record time is lost. */
@@ -221,7 +232,8 @@ class DividendsTest {
     Path export = folder.resolve("alder.export");
     live.succeed("audit export --ledger alder " + export);
     for (String parent : List.of("harbor", "caldera")) {
-      live.succeed("statement @alder --format json --ledger " + parent + " --out " + folder.resolve(parent));
+      live.succeed(
+          "statement @alder --format json --ledger " + parent + " --out " + folder.resolve(parent));
     }
     live.succeed(
         "audit verify %s --parent %s --parent %s"
@@ -253,7 +265,13 @@ class DividendsTest {
 
   /** Quantities, negative where the ledger owes. */
   private static List<Long> claims(LedgerName ledger) {
-    return live.client(ledger).corporateActions().claims("div-1", null, Consistency.FRESH).join().claims().stream()
+    return live
+        .client(ledger)
+        .corporateActions()
+        .claims("div-1", null, Consistency.FRESH)
+        .join()
+        .claims()
+        .stream()
         .map(claim -> (claim.owes() ? -1 : 1) * Long.parseLong(claim.quantity()))
         .toList();
   }

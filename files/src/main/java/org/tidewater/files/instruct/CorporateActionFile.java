@@ -1,25 +1,25 @@
 package org.tidewater.files.instruct;
 
-import java.io.IOException;
-import java.util.stream.Stream;
-import org.tidewater.files.Problem;
-import java.nio.file.Path;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.Locale;
-import java.util.List;
-import java.util.LinkedHashMap;
-import org.tidewater.files.FileException;
-import org.tidewater.files.csv.CsvTable;
-import org.tidewater.files.csv.CsvRow;
-import java.util.function.Consumer;
-import org.tidewater.api.json.ApiException;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.ZoneId;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.CorporateAction.Terms;
 import org.tidewater.api.json.CorporateAction.Type;
+import org.tidewater.files.FileException;
+import org.tidewater.files.Problem;
+import org.tidewater.files.csv.CsvRow;
+import org.tidewater.files.csv.CsvTable;
 
 /** Reads announcements of dividends and coupons from CSV. A file with any fault gives nothing. */
 public final class CorporateActionFile {
@@ -58,7 +58,9 @@ public final class CorporateActionFile {
     this.payingLedger = payingLedger;
   }
 
-  /** {@code check} refuses terms with an {@link ApiException}, which is reported by row and field. */
+  /**
+   * {@code check} refuses terms with an {@link ApiException}, which is reported by row and field.
+   */
   public List<Terms> read(Path file, Consumer<Terms> check) throws IOException {
     byte[] bytes = InstructionFile.load(file);
     String source = file.toString();
@@ -84,7 +86,8 @@ public final class CorporateActionFile {
           source, List.of(new Problem(0, "", "the last row has no line break" + Ending.ADVICE)));
     }
     if (all.isEmpty()) {
-      throw new FileException(source, List.of(new Problem(0, "", "it has no row below its header")));
+      throw new FileException(
+          source, List.of(new Problem(0, "", "it has no row below its header")));
     }
     return List.copyOf(all.values());
   }

@@ -1,8 +1,8 @@
 package org.tidewater.ledger.command;
 
 import java.util.Objects;
-import org.tidewater.protocol.value.Leg;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 

@@ -1,6 +1,5 @@
 package org.tidewater.server.http;
 
-import org.tidewater.server.http.control.CorporateEndpoints;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -33,6 +32,7 @@ import org.tidewater.server.http.connection.Reply;
 import org.tidewater.server.http.connection.ShortBody;
 import org.tidewater.server.http.connection.Spelling;
 import org.tidewater.server.http.control.ApprovalEndpoints;
+import org.tidewater.server.http.control.CorporateEndpoints;
 import org.tidewater.server.http.control.CounterpartyEndpoints;
 import org.tidewater.server.http.control.CredentialEndpoints;
 import org.tidewater.server.http.control.DeskEndpoints;

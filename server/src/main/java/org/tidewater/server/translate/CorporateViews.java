@@ -1,32 +1,32 @@
 package org.tidewater.server.translate;
 
-import org.tidewater.api.text.Times;
-import org.tidewater.ledger.rulebook.Rulebook;
-import org.tidewater.ledger.command.Refusal;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.MathContext;
+import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
-import org.tidewater.protocol.value.LedgerName;
-import java.time.Instant;
-import org.tidewater.api.json.ErrorCode;
-import org.tidewater.api.text.Decimals;
-import org.tidewater.ledger.command.ByName;
-import org.tidewater.ledger.rulebook.BusinessCalendar;
-import java.math.BigInteger;
-import java.math.BigDecimal;
-import org.tidewater.api.text.AssetCodes;
-import org.tidewater.protocol.value.Asset;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
-import org.tidewater.ledger.view.ActionView;
-import org.tidewater.protocol.value.ActionTerms;
-import org.tidewater.protocol.value.ActionId;
 import org.tidewater.api.json.CorporateAction;
 import org.tidewater.api.json.CorporateAction.Terms;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.text.AssetCodes;
+import org.tidewater.api.text.Decimals;
+import org.tidewater.api.text.Times;
+import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.CorporateAction.Announce;
-import java.math.MathContext;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Subtree;
-import java.time.DateTimeException;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
+import org.tidewater.ledger.rulebook.Rulebook;
+import org.tidewater.ledger.view.ActionView;
+import org.tidewater.protocol.value.ActionId;
+import org.tidewater.protocol.value.ActionTerms;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
 
 /** Corporate actions, between the API's words and the ledger's. */
 public final class CorporateViews {
@@ -53,7 +53,9 @@ public final class CorporateViews {
     int lastCutOff = Math.max(calendar.hours().trades(), calendar.hours().freeDeliveries());
     long recordMillis = moment("record_date", given.recordDate(), calendar, lastCutOff);
     long paymentMillis = paymentMillis(given.paymentDate(), calendar, recordMillis);
-    int exDay = Objects.requireNonNullElse(Fields.optional("ex_date", given.exDate(), CorporateViews::day), 0);
+    int exDay =
+        Objects.requireNonNullElse(
+            Fields.optional("ex_date", given.exDate(), CorporateViews::day), 0);
     if (exDay > calendar.dayAt(paymentMillis) + 1) {
       throw Fields.invalid("ex_date", "this is no later than the day after the payment date");
     }
@@ -77,7 +79,8 @@ public final class CorporateViews {
 
   /** Minor units for each stored unit, in one spelling, so that equal rates give equal terms. */
   private static BigDecimal rate(String text, Asset security, Asset currency) {
-    if (!text.matches("[0-9]{1,18}(\\.[0-9]{1,30})?") || Decimals.places(text) > MOST_RATE_DECIMALS) {
+    if (!text.matches("[0-9]{1,18}(\\.[0-9]{1,30})?")
+        || Decimals.places(text) > MOST_RATE_DECIMALS) {
       throw new IllegalArgumentException(
           "a rate is the cash for each share or unit of face amount, in digits with up to 12 decimals, and no percentage");
     }

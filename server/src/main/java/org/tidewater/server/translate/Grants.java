@@ -1,6 +1,5 @@
 package org.tidewater.server.translate;
 
-import org.tidewater.ledger.corporate.OwnInstructions;
 import static java.util.Objects.requireNonNullElse;
 
 import java.time.Instant;
@@ -17,6 +16,7 @@ import org.tidewater.ledger.command.CredentialName;
 import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.corporate.OwnInstructions;
 
 /** Credentials, between the API's words and the ledger's. */
 public final class Grants {
@@ -34,7 +34,8 @@ public final class Grants {
     ClientId client =
         Fields.required("client", requireNonNullElse(request.client(), otherwise), ClientId::new);
     if (client.equals(OwnInstructions.CLIENT)) {
-      throw Fields.invalid("client", "the ledger's own instructions have this client; give another");
+      throw Fields.invalid(
+          "client", "the ledger's own instructions have this client; give another");
     }
     Rights rights = Fields.required("role", request.role(), Grants::rights);
     Subtree subtree = new Subtree(Fields.optional("account", request.account(), AccountPath::new));

@@ -18,8 +18,7 @@ public final class Refusals {
   private Refusals() {}
 
   public static ApiError of(Refusal reason, Field field) {
-    return ApiError.of(
-        code(reason), name(field), reason.explanation());
+    return ApiError.of(code(reason), name(field), reason.explanation());
   }
 
   private static @Nullable String name(Field field) {
@@ -223,7 +222,12 @@ public final class Refusals {
           ErrorCode.REBUILD_CONFLICT;
       case SUSPENSE_ACCOUNT, INCOME_ACCOUNT, VOUCHER -> ErrorCode.INVALID_VALUE;
       case UNKNOWN_ACTION -> ErrorCode.UNKNOWN_ACTION;
-      case ACTION_CONFLICT, ACTION_WAS_REFUSED, NOT_RECORDED, ACTION_PAID, ACTION_WITHDRAWN, PAYOUT_NOT_HELD ->
+      case ACTION_CONFLICT,
+          ACTION_WAS_REFUSED,
+          NOT_RECORDED,
+          ACTION_PAID,
+          ACTION_WITHDRAWN,
+          PAYOUT_NOT_HELD ->
           ErrorCode.ACTION_CONFLICT;
       case RECORD_TIME_TOO_NEAR -> ErrorCode.RECORD_TIME_TOO_NEAR;
       case TOO_MANY_ACTIONS -> ErrorCode.TOO_MANY_ACTIONS;

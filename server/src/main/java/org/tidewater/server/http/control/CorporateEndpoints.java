@@ -1,50 +1,50 @@
 package org.tidewater.server.http.control;
 
-import org.tidewater.api.json.Wire;
-import org.tidewater.server.http.write.Write;
-import org.tidewater.protocol.value.Tree;
-import org.tidewater.ledger.command.Subtree;
-import org.tidewater.ledger.command.Revision;
-import org.tidewater.server.http.route.Request;
-import org.tidewater.server.http.connection.Reply;
-import org.tidewater.server.translate.Refusals;
-import org.tidewater.ledger.command.Refusal;
-import org.tidewater.ledger.command.Reference;
-import org.tidewater.server.http.read.ReadEndpoints;
-import org.tidewater.server.translate.Orders;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import org.tidewater.ledger.LedgerReader;
-import java.util.function.Function;
-import org.tidewater.api.json.ErrorCode;
-import org.tidewater.server.translate.Documents;
-import org.tidewater.api.text.Decimals;
-import org.tidewater.server.translate.CorporateViews;
-import org.tidewater.api.json.Consistency;
-import org.tidewater.ledger.command.ClientId;
-import io.netty.buffer.ByteBuf;
-import org.tidewater.server.http.read.BookRead;
-import org.tidewater.ledger.view.Balances;
-import org.tidewater.ledger.view.BalanceQuery;
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.api.json.ApiException;
-import org.tidewater.protocol.value.Amount;
-import org.tidewater.ledger.view.ActionView;
-import org.tidewater.protocol.value.ActionId;
-import org.tidewater.ledger.command.AccountPath;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBuf;
 import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.CorporateAction;
-import org.tidewater.ledger.command.CorporateAction.Tried;
+import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.Wire;
+import org.tidewater.api.text.Decimals;
+import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.CorporateAction.Confirm;
 import org.tidewater.ledger.command.CorporateAction.Correct;
 import org.tidewater.ledger.command.CorporateAction.Pay;
+import org.tidewater.ledger.command.CorporateAction.Tried;
 import org.tidewater.ledger.command.CorporateAction.Withdraw;
 import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.view.ActionView;
 import org.tidewater.ledger.view.ActionView.MarketClaim;
+import org.tidewater.ledger.view.BalanceQuery;
+import org.tidewater.ledger.view.Balances;
+import org.tidewater.protocol.value.ActionId;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.server.http.connection.Reply;
+import org.tidewater.server.http.read.BookRead;
+import org.tidewater.server.http.read.ReadEndpoints;
+import org.tidewater.server.http.route.Request;
+import org.tidewater.server.http.write.Write;
+import org.tidewater.server.translate.CorporateViews;
+import org.tidewater.server.translate.Documents;
 import org.tidewater.server.translate.Fields;
+import org.tidewater.server.translate.Orders;
+import org.tidewater.server.translate.Refusals;
 
 /** Shows corporate actions and what each account is owed, and takes operators' words on them. */
 public record CorporateEndpoints(Request request, Reply reply) {
@@ -59,7 +59,9 @@ public record CorporateEndpoints(Request request, Reply reply) {
     int limit = Math.min(request.pageSize(), MOST_ACTIONS);
     show(books -> {
       List<ActionView> found =
-          only != null ? List.of(find(books, only)) : books.corporateActions().list(after, limit + 1);
+          only != null
+              ? List.of(find(books, only))
+              : books.corporateActions().list(after, limit + 1);
       long nowMillis = request.caller().replica().agreedMillis();
       return new CorporateAction.Page(
           found.stream()
@@ -97,7 +99,9 @@ public record CorporateEndpoints(Request request, Reply reply) {
     });
   }
 
-  /** Positions are no surer than balances, so a fresh read of them fails when one of those would. */
+  /**
+   * Positions are no surer than balances, so a fresh read of them fails when one of those would.
+   */
   private void requireSound(LedgerReader books, @Nullable AccountPath top, Asset security) {
     if (request.consistency() == Consistency.FRESH
         && books.balances(new BalanceQuery(top, null, security, 0, null, 1))
@@ -163,7 +167,8 @@ public record CorporateEndpoints(Request request, Reply reply) {
     submit(books -> {
       Asset currency = find(books, id).terms().currency();
       return new Pay(
-          id, Fields.required("total", given.total(), text -> Decimals.parse(currency, text)).units());
+          id,
+          Fields.required("total", given.total(), text -> Decimals.parse(currency, text)).units());
     });
   }
 
