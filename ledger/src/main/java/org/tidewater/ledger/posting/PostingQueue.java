@@ -1,22 +1,22 @@
 package org.tidewater.ledger.posting;
 
-import org.tidewater.ledger.book.DetachedAccount;
-import org.tidewater.ledger.book.LaterTrails;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Cause;
+import org.tidewater.ledger.book.DetachedAccount;
+import org.tidewater.ledger.book.LaterTrails;
 import org.tidewater.ledger.book.Postable;
 import org.tidewater.ledger.tape.Behind;
 import org.tidewater.ledger.tape.Tape;
 import org.tidewater.protocol.value.Asset;
 
 /**
- * Has postings and actions written {@link Behind} a busy ledger, many at a time. No
- * decision reads a posting, so the ledger goes on. Until {@link #catchUp}, the writer and the end
- * of its tape belong to that work. See journal/threads-under-one-log.md.
+ * Has postings and actions written {@link Behind} a busy ledger, many at a time. No decision reads
+ * a posting, so the ledger goes on. Until {@link #catchUp}, the writer and the end of its tape
+ * belong to that work. See journal/threads-under-one-log.md.
  */
 final class PostingQueue {
   /**

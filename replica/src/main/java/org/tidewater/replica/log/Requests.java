@@ -1,8 +1,8 @@
 package org.tidewater.replica.log;
 
-import java.util.BitSet;
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.RandomAccess;
 import org.tidewater.ledger.command.Access;

@@ -1,6 +1,5 @@
 package org.tidewater.replica.write;
 
-import org.tidewater.replica.log.Requests;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -19,6 +18,7 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.log.Requests;
 
 /**
  * Answers the requests that an overloaded ledger would put off, so that they cost no log entry. The

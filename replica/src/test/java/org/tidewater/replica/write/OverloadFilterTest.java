@@ -1,7 +1,5 @@
 package org.tidewater.replica.write;
 
-import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.replica.log.Requests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -16,7 +14,9 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.log.Requests;
 
 class OverloadFilterTest {
   private static final Result PUT_OFF = new Result.Refused(Refusal.OVERLOADED, Field.NONE);
@@ -47,7 +47,10 @@ class OverloadFilterTest {
   @Test
   void whatWasEncodedAheadIsLoggedAsIfOnlyTheOthersHadBeenSent() {
     List<Command.Open> unequal =
-        Stream.of("a", "bbbb", "cc", "ddddd", "eee").map(AccountPath::new).map(Command.Open::new).toList();
+        Stream.of("a", "bbbb", "cc", "ddddd", "eee")
+            .map(AccountPath::new)
+            .map(Command.Open::new)
+            .toList();
 
     submit(Requests.encodeAhead(unequal), 0, 3);
     submit(logged.getFirst(), 1);
