@@ -49,7 +49,8 @@ public record CorporateAction(
     SUSPENSE("a settlement that is in suspense"),
     CONFIRMATION("an operator to confirm the positions"),
     CORRECTION("an operator to correct the positions"),
-    CHILD("a child that is being rebuilt, or has yet to upgrade");
+    CHILD("a child that is being rebuilt, or has yet to upgrade"),
+    MEMORY("an operator to raise the limit memory_mib");
 
     private final String text;
 

@@ -18,6 +18,7 @@ const WAITS = {
   confirmation: 'An operator to confirm the positions',
   correction: 'An operator to correct the positions',
   child: 'A child that is cut off, or has yet to upgrade',
+  memory: 'An operator to raise the limit memory_mib',
 };
 
 /** Returns the part, which can be told to `refresh`. */
