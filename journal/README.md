@@ -146,6 +146,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [First settlement](first-settlement.md) | Which commit is the baseline, and what did it do? |
 | [The client's path](client-path.md) | What does an instruction cost outside the ledger, and would a compact protocol pay? |
 | [The busiest loops](busy-loops.md) | What fills a root's loop and a dealer's, and would shorter or shared messages pay? |
+| [The largest institution's loop](institutions-loop.md) | What can leave a busy institution's loop, and what does moving it gain? |
 | [Cheaper roots](flat-roots.md) | What does a trade cost a root, and why is its loop never full? |
 | [The bytes that a trade writes](bytes-on-disk.md) | Why does a trade that logs 9 KB write 31? |
 | [Noisy readers](noisy-readers.md) | How are reads kept from delaying the trades that share their loop? |

@@ -2,6 +2,8 @@
 
 **Decision: a root that has a process to itself does its TLS and socket calls on a second thread, and loads its bids ahead. The protocol is unchanged.**
 
+Any busy ledger with cores to spare now does so, and [hands over more](institutions-loop.md).
+
 ## The problem
 
 On [separate machines](separate-machines.md) the cash root's leader took 15 µs a trade at 40,000 a second, and the network levelled off near 65,000.
