@@ -115,6 +115,7 @@ final class LoadModel {
   private long zeroMillis;
   private final Random random = new Random(3);
   private final Map<String, Queue<Request>> requests = new LinkedHashMap<>();
+  private final Map<String, Long> lastWaits = new HashMap<>();
   private final Map<String, Long> cursors = new HashMap<>();
   private final Map<Link, Long> visible = new HashMap<>();
   private final Map<String, Deque<Unsent>> putOff = new LinkedHashMap<>();
@@ -455,7 +456,12 @@ final class LoadModel {
   /** One batch, screened as a replica would. */
   private void screen(String name, List<Unsent> batch) {
     Queue<Request> waiting = requests.get(name);
-    long queuedMillis = waiting.size() > capacity / 4 ? now() - waiting.element().sentMillis() : 0;
+    // A stall is no queue until an answer shows it.
+    long queuedMillis =
+        waiting.isEmpty()
+            ? 0
+            : Math.min(
+                now() - waiting.element().sentMillis(), 2 * lastWaits.getOrDefault(name, 0L));
     BitSet screened =
         net.ledgers
             .get(name)
@@ -613,7 +619,9 @@ final class LoadModel {
     }
     int count = Math.min(CHUNK, requests.get(name).size());
     for (int left = count; left > 0; left--) {
-      requests.get(name).remove().work().run();
+      Request request = requests.get(name).remove();
+      lastWaits.put(name, now() - request.sentMillis());
+      request.work().run();
     }
     return count;
   }

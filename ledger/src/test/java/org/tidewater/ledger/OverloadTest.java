@@ -48,7 +48,10 @@ class OverloadTest {
     assertThat(model.settledASecond(6_000, 16_000)).isGreaterThan(CAPACITY * 9 / 10);
     assertThat(model.net.health("C").attempts().lapsed()).isZero();
     assertThat(model.slowestClaimMillis(10_000)).isLessThan(2_500);
-    assertThat(share(model, "i5")).isGreaterThan(share(model, "i0"));
+    assertThat(share(model, "i3", "i4", "i5")).isGreaterThan(share(model, "i0"));
+    for (String light : List.of("i1", "i2", "i3", "i4", "i5")) {
+      assertThat(share(model, light)).isGreaterThan(0.8 * share(model, "i0"));
+    }
     assertThat(model.net.health("C").expects()).as("three seconds' work").isLessThan(3 * CAPACITY);
     assertThat(model.openInstructions())
         .as("both sides of eight seconds' work, with those that wait in line")
@@ -552,9 +555,9 @@ class OverloadTest {
     return model.trades.stream().filter(which).count();
   }
 
-  private static double share(LoadModel model, String seller) {
+  private static double share(LoadModel model, String... sellers) {
     return model.trades.stream()
-        .filter(trade -> trade.seller.equals(seller))
+        .filter(trade -> List.of(sellers).contains(trade.seller))
         .mapToInt(trade -> trade.isSettled() ? 1 : 0)
         .average()
         .orElseThrow();

@@ -280,7 +280,7 @@ class PacingTest {
             net
                 .ledgers
                 .get("alpha")
-                .wouldPutOff(batch, net.nowMillis, new Pacer.Ahead(0, 0, millis))
+                .wouldPutOff(batch, net.nowMillis, new Pacer.Ahead(0, millis))
                 .stream()
                 .boxed()
                 .toList();

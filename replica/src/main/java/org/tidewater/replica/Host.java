@@ -169,6 +169,8 @@ public final class Host implements AutoCloseable {
       busyPeers.heard(from, nowMillis);
       hasPackets = true;
       dispatch(from, packet);
+      // A leader applies an entry as soon as a follower's answer commits it.
+      loop.budget().worked(loop.nowMillis() - nowMillis);
     } catch (RuntimeException e) {
       halt(e);
     } catch (Error e) {

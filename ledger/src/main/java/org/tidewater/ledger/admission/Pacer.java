@@ -1,54 +1,49 @@
 package org.tidewater.ledger.admission;
 
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.tidewater.ledger.admission.RefusalRule.Evidence;
-import org.tidewater.ledger.admission.RefusalRule.Line;
 import org.tidewater.ledger.admission.RefusalRule.Meeting;
-import org.tidewater.ledger.admission.RefusalRule.Notes;
-import org.tidewater.ledger.admission.RefusalRule.Past;
+import org.tidewater.ledger.admission.StartLine.Standing;
 import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.TidyingPace;
+import org.tidewater.ledger.instruction.Details;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.InstructionTable;
 import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.link.Route;
-import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
+import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
  * Keeps a flood out of a network that is queueing, here, where it has cost little yet. Before its
- * first EXPECT, lock or note, a party needs a place in its route's {@link Window}, and until then
- * it waits in a {@link StartLine} with nothing locked. A new one is refused only if its turn would
- * come too late.
+ * first EXPECT, lock or note, a side needs a place in its route's {@link Window}, and until then it
+ * waits in a {@link StartLine} with nothing locked. A new one may fail the {@link RefusalRule}.
  */
 public final class Pacer {
   /**
    * What is between a client and the log, which the books cannot see.
    *
    * @param trades how many of the requests that wait there are {@link #paces paced}
-   * @param queuedMillis how long the oldest has waited, if so many wait that they are the cause
    * @param hostMillis how long a new one is expected to wait for its host
    */
-  public record Ahead(int trades, long queuedMillis, long hostMillis) {
+  public record Ahead(int trades, long hostMillis) {
     public static final Ahead NOTHING = new Ahead(0, 0);
 
-    public Ahead(int trades, long queuedMillis) {
-      this(trades, queuedMillis, 0);
-    }
-
     public Ahead withOneMore() {
-      return new Ahead(trades + 1, queuedMillis, hostMillis);
+      return new Ahead(trades + 1, hostMillis);
     }
   }
 
@@ -57,208 +52,161 @@ public final class Pacer {
     long millis(Order.Settle order, long nowMillis);
   }
 
-  private record Lane(
-      Route route, Window window, StartLine line, RecentTime settling, Spell spell) {}
+  private static final class Lane {
+    final Route route;
+    final Window window;
+    final StartLine line = new StartLine();
 
-  /** Parties start in runs, so that a line does not cost a commit for each. */
+    /** The least lag since its line began, up to a margin. That is distance, or others' work. */
+    long standingMillis;
+
+    Lane(Route route, Window window) {
+      this.route = route;
+      this.window = window;
+    }
+  }
+
+  /** Sides start in runs, so that a line does not cost a commit for each. */
   private static final long TURN_MILLIS = 20;
 
-  private static final long MOST_MARGINS_AT_A_LAST_CALL = 4;
+  private static final long LONG_AGO_MILLIS = 1;
+
+  /** A seller's turn is this much sooner, so that it is there for its buyer's bid. */
+  private static final long SELLERS_LEAD_MILLIS = 1_000;
+
+  /** Two sides that have waited longer than this have seldom waited equally long. */
+  private static final long LATEST_BID_MILLIS = 3_000;
+
+  /** A bid that comes back, and then an attempt by READY, on a deep route whose lag is rising. */
+  private static final long LAGS_FOR_A_SECOND_TRY = 45;
 
   /** In a row, by READY on a deep route. */
   private static final long COMMITS_A_TRADE = 16;
 
-  private static final long MOST_LAGS_A_TRADE = 20;
+  /** Those that a queue has kept out may come back for this long after it. */
+  private static final long RETRIES_MILLIS = 20_000;
 
-  /** Three notes cross the tree, and then an attempt goes by READY. */
-  private static final long LAGS_BY_NOTES = 24;
-
-  /** A spell of lag is expected to go on for so many times its age before the present lag. */
-  private static final long SPELLS_TO_COME = 2;
-
-  private static final long LONG_AGO_MILLIS = 1;
+  /** With a queue of so many margins, whatever started would only lapse. */
+  private static final long MOST_MARGINS_OF_LAG = 4;
 
   private final Context context;
   private final InstructionTable table;
   private final Lag lag;
-  private final Places places;
-  private final List<Lane> lanes;
-  private final Ranks ranks = new Ranks();
-  private final RefusalRule rule;
+  private final Predicate<Route> isBlocked;
   private final NoteWaits noteWaits;
+  private final List<Lane> lanes;
+  private final RefusalRule rule;
   private long advancedMillis;
 
-  /** The party whose turn has just come, within one command. */
+  /** The time between the last two entries, or 0 if no trade was under way. */
+  private long gapMillis;
+
+  /** The shorter of the last two gaps, so that one stall is no slow commit. */
+  private long commitMillis;
+
+  /** The side whose turn has just come, within one command. */
   private long called;
 
-  public Pacer(Context context, InstructionTable table, Lag lag, NoteWaits noteWaits) {
+  public Pacer(
+      Context context,
+      InstructionTable table,
+      Lag lag,
+      Predicate<Tree> isCongested,
+      NoteWaits noteWaits) {
     this.context = context;
-    this.noteWaits = noteWaits;
     this.table = table;
     this.lag = lag;
+    this.noteWaits = noteWaits;
+    isBlocked =
+        route ->
+            (route != Route.CASH_TRANSFER && isCongested.test(Tree.SECURITIES))
+                || (route != Route.SECURITIES_TRANSFER && isCongested.test(Tree.CASH));
     rule = new RefusalRule(context.ladder());
-    places = new Places(table);
     lanes =
         Stream.of(Route.values())
-            .map(route ->
-                new Lane(
-                    route,
-                    new Window(context.ladder()),
-                    new StartLine(),
-                    new RecentTime(),
-                    new Spell()))
+            .map(route -> new Lane(route, new Window(context.ladder())))
             .toList();
   }
 
-  /**
-   * Whether a {@link Days#timed} order is one side of an outside trade that would start at once.
-   */
+  /** Whether a timed order is one side of an outside trade that would start at once. */
   public boolean paces(Order.Settle order, long nowMillis) {
-    return order.kind() == Kind.TRADE && mayRefuse(order, context.rulebook().calendar(), nowMillis);
+    return order.kind() == Kind.TRADE && mayRefuse(order, nowMillis);
   }
 
-  private static boolean mayRefuse(Order.Settle order, BusinessCalendar calendar, long nowMillis) {
+  private boolean mayRefuse(Order.Settle order, long nowMillis) {
     return (order.kind() == Kind.TRADE || !order.holdsSecret())
         && !order.scope().isInternal()
         && !order.held()
-        && calendar.opensMillis(order.date()) <= nowMillis;
+        && context.rulebook().calendar().opensMillis(order.date()) <= nowMillis;
   }
 
-  /** Whether {@link #admits} could be false for a trade. */
+  /** Whether {@link #admits} could be false for a trade that needs no notes. */
   public boolean isOn(Ahead ahead, long nowMillis) {
     return isOn(lane(Route.TRADE), ahead, nowMillis);
   }
 
-  private boolean isOn(Lane lane, Ahead ahead, long nowMillis) {
-    return isQueueing(lane, ahead, nowMillis)
-        || mayHaveRefused(lane, nowMillis)
-        || lane.window().isSlow(nowMillis);
+  private static boolean isOn(Lane lane, Ahead ahead, long nowMillis) {
+    return lane.window.wakeMillis(nowMillis) > -RETRIES_MILLIS
+        || ahead.hostMillis() > RefusalRule.HOST_MILLIS;
   }
 
-  private static boolean mayHaveRefused(Lane lane, long nowMillis) {
-    return lane.window().isAfterOverload(nowMillis) || lane.spell().leavesAWake(nowMillis);
-  }
-
-  private static boolean isQueueing(Lane lane, Ahead ahead, long nowMillis) {
-    return lane.window().hasQueue(nowMillis)
-        || lane.window().isQueue(ahead.queuedMillis())
-        || ahead.hostMillis() > RefusalRule.LEAST_HOST_MILLIS;
-  }
-
-  /** Whether a new instruction would be done in good time, by the {@link RefusalRule}. */
+  /** Whether a new instruction would be done in good time. */
   public boolean admits(Order.Settle order, Ahead ahead, long nowMillis) {
     Lane lane = lane(routeOf(order));
-    Meeting meeting = meetingOf(order);
-    Past past = pastOf(lane, nowMillis);
-    if ((meeting != Meeting.NOTES && past == Past.CALM && !isOn(lane, ahead, nowMillis))
-        || !mayRefuse(order, context.rulebook().calendar(), nowMillis)) {
+    Meeting meeting = Meeting.of(order);
+    boolean isOn = isOn(lane, ahead, nowMillis);
+    boolean needsNotes = meeting == Meeting.NOTES;
+    if (!(isOn || needsNotes) || !mayRefuse(order, nowMillis)) {
       return true;
     }
-    long leftMillis = context.headroom().expiryMillis(order.scope(), order.deadline()) - nowMillis;
-    boolean meetsALine =
-        isQueueing(lane, ahead, nowMillis)
-            || (meeting == Meeting.NOTES && (isFillingUp(lane) || past == Past.REFUSALS));
+    Ladder ladder = context.ladder();
+    Window window = lane.window;
+    long lagMillis = lag.millis(lane.route, nowMillis);
+    // Notes take long enough for a busy ledger's new lag to become its usual one.
+    long comingMillis =
+        needsNotes && window.isBusy() ? Math.min(lagMillis, 3 * ladder.hopMillis() / 2) : 0;
+    long reserveMillis =
+        Math.clamp(
+            window.wakeMillis(nowMillis),
+            ladder.shortestAttemptMillis() / (isOn ? 1 : 2),
+            ladder.longestAttemptMillis());
     Evidence evidence =
         new Evidence(
             meeting,
-            past,
-            Math.max(
-                millisOfOthers(lane, nowMillis),
-                meetsALine && order.ticket() == null ? millisOnTheWay(lane, nowMillis) : 0),
-            meeting == Meeting.NOTES ? notesOf(order, lane, nowMillis) : Notes.NONE,
-            meetsALine ? lineOf(order, lane, ahead, nowMillis) : Line.NONE);
+            Ranks.of(order),
+            // Until one has gone to try the route, its lag may be that of an outage which is over.
+            window.tries(nowMillis) + ahead.trades() > 0 ? lagMillis : 0,
+            Math.max(window.usualLagMillis(nowMillis), comingMillis),
+            waitMillis(lane, order.deadline(), ahead, nowMillis),
+            Math.max(reserveMillis, isOn ? 5 * COMMITS_A_TRADE * commitMillis / 4 : 0),
+            needsNotes ? noteWaits.millis(order, nowMillis) : 0,
+            ahead.hostMillis());
+    long leftMillis = context.headroom().expiryMillis(order.scope(), order.deadline()) - nowMillis;
     // The ledger will say that it is too late, which a client that is in doubt needs to hear.
-    return leftMillis <= 0 || leftMillis >= rule.neededMillis(evidence);
+    return leftMillis <= 0 || rule.admits(evidence, leftMillis);
   }
 
-  private static Meeting meetingOf(Order.Settle order) {
-    ByName byName = order.byName();
-    if (byName != null) {
-      return byName.commonId() == null ? Meeting.NOTES : Meeting.GUESSES;
+  /** An urgent side counts all who are due soon, since it would take their time by passing them. */
+  private long waitMillis(Lane lane, Deadline deadline, Ahead ahead, long nowMillis) {
+    if (!lane.window.hasQueue(nowMillis) && ahead.hostMillis() <= RefusalRule.HOST_MILLIS) {
+      return 0;
     }
-    return order.kind() != Kind.TRADE || order.ticket() != null ? Meeting.TAKES : Meeting.ISSUES;
-  }
-
-  private static Past pastOf(Lane lane, long nowMillis) {
-    if (mayHaveRefused(lane, nowMillis)) {
-      return Past.REFUSALS;
-    }
-    return lane.window().calmMillis() < Spell.LONGEST_WAKE_MILLIS ? Past.QUEUE : Past.CALM;
-  }
-
-  private Notes notesOf(Order.Settle order, Lane lane, long nowMillis) {
-    return new Notes(
-        millisOfLags(lane, nowMillis),
-        noteWaits.millis(order, nowMillis),
-        lane.window().calmMillis() >= context.ladder().longestAttemptMillis());
-  }
-
-  private Line lineOf(Order.Settle order, Lane lane, Ahead ahead, long nowMillis) {
-    boolean isByName = order.byName() != null;
-    long dueMillis = dueMillis(nowMillis, order.deadline(), order.holdsSecret());
-    long before = ahead.trades() + lane.line().countBefore(dueMillis);
-    boolean isFirst = before == 0 && !(isByName && lane.window().isAfterOverload(nowMillis));
-    long rank = isByName && order.kind() == Kind.TRADE ? Ranks.of(order) : 0;
-    return new Line(
-        isFirst ? 0 : lane.window().millisBehind(before),
-        ahead.hostMillis(),
-        ranks.maySettle(rank) ? rank : Ranks.LIMIT,
-        lane.window().hasLongBeenOverloaded(nowMillis));
-  }
-
-  /** The log has refused it. One that only the wake kept out must not prolong the wake. */
-  public void putOff(Order.Settle order) {
-    long expiryMillis = context.headroom().expiryMillis(order.scope(), order.latestDeadline());
-    Lane lane = lane(routeOf(order));
-    if (lane.window().isBusy()
-        && expiryMillis - context.nowMillis()
-            >= rule.reserveAfterRefusalsMillis(order.byName() != null)) {
-      lane.spell().putOff(expiryMillis, context.nowMillis());
-    }
-  }
-
-  /**
-   * At a busy ledger a lag is likely to grow. At a light one a new lag is likely to be a
-   * failover's.
-   */
-  private long millisOfLags(Lane lane, long nowMillis) {
-    long lagMillis = lag.millis(lane.route(), nowMillis);
-    return lane.window().isBusy()
-        ? 2 * LAGS_BY_NOTES * lagMillis
-        : Math.min(
-            LAGS_BY_NOTES * lagMillis,
-            lagMillis
-                + SPELLS_TO_COME * Math.max(0, lane.spell().ageMillis(nowMillis) - lagMillis));
-  }
-
-  /** The first sign of a queue. By the time that it is plain, too many may be on their way. */
-  private boolean isFillingUp(Lane lane) {
-    return 2 * lag.queueMillis(lane.route()) >= context.ladder().hopMillis();
-  }
-
-  /** Half as long again as others have lately taken, so far as the lag bears that out. */
-  private long millisOfOthers(Lane lane, long nowMillis) {
-    long mostMillis =
-        Math.min(
-            MOST_LAGS_A_TRADE * lag.millis(lane.route(), nowMillis),
-            context.ladder().longestAttemptMillis());
-    return lane.window().isSlow(nowMillis)
-        ? Math.min(3 * lane.settling().millis(nowMillis) / 2, mostMillis)
+    long soonMillis = nowMillis + context.ladder().longestAttemptMillis();
+    long before =
+        ahead.trades() + lane.line.countBefore(Math.max(soonMillis, halfway(nowMillis, deadline)));
+    return before > 0 || lane.window.isBusy()
+        ? lane.window.millisBehind(before, COMMITS_A_TRADE * commitMillis)
         : 0;
   }
 
-  /** A lag that would make it longer is a stall, which may end at any moment. */
-  private long millisOnTheWay(Lane lane, long nowMillis) {
-    return Math.min(
-        lane.window().millisOnTheWay(nowMillis, lag.queueMillis(lane.route())),
-        context.ladder().longestAttemptMillis() / 2);
-  }
-
-  /** Halfway to its expiry. A seller is a little sooner, so as to be there for its buyer's bid. */
-  private long dueMillis(long instructedMillis, Deadline deadline, boolean sells) {
-    Ladder ladder = context.ladder();
-    return (instructedMillis + ladder.expiryMillis(deadline)) / 2
-        - (sells ? ladder.hopMillis() : 0);
+  /** Whether a guess is so near to being refused here that its other side may have been. */
+  public boolean isMarginal(InstructionRow row) {
+    Lane lane = lane(Route.TRADE);
+    long usualMillis = lane.window.usualLagMillis(advancedMillis);
+    long waitMillis = lane.line.presses() ? lane.window.millisBehind(lane.line.size(), 0) : 0;
+    Evidence evidence = new Evidence(Meeting.GUESSES, row.rank(), 0, usualMillis, waitMillis, 0, 0, 0);
+    return 3 * RefusalRule.rankedMillis(evidence) / 2
+        > context.ladder().expiryMillis(row.deadline()) - row.instructedMillis();
   }
 
   private static Route routeOf(Order.Settle order) {
@@ -267,101 +215,152 @@ public final class Pacer {
         : Route.ofTransferIn(order.cash() == null ? Tree.SECURITIES : Tree.CASH);
   }
 
-  /** Whether a party has a place, or has had one. Otherwise it is now in line. */
+  /** To its expiry. By expiry alone, retries for absent parties would take every turn. */
+  private long halfway(long sinceMillis, Deadline deadline) {
+    return (sinceMillis + context.ladder().expiryMillis(deadline)) / 2;
+  }
+
+  private long dueMillis(InstructionRow row) {
+    if (!needsAPlace(row)) {
+      return LONG_AGO_MILLIS;
+    }
+    return yields(row)
+        ? halfway(context.nowMillis(), row.deadline())
+        : halfway(row.instructedMillis(), row.deadline())
+            - (row.holdsSecret() ? SELLERS_LEAD_MILLIS : 0);
+  }
+
+  /** A transfer's receiver sends only an EXPECT, without which its payer's lock would fail. */
+  static boolean needsAPlace(InstructionRow row) {
+    return row.awaitsMatch() || row.isDeferred() || (row.has(Direction.OUT) && !row.scope().isInternal());
+  }
+
+  private static boolean yields(InstructionRow row) {
+    return row.isDeferred() && !row.awaitsMatch();
+  }
+
+  /**
+   * Whether a side has a place, or has had one. Otherwise it is now in line. One that yields may
+   * fall due with a crowd at any retry, so it needs a place for each.
+   */
   public boolean takeTurn(InstructionRow row) {
-    if (places.hasBegun(row) || places.waits(row)) {
-      return places.hasBegun(row);
+    if (isInLine(row) || (row.place() != 0 && !yields(row))) {
+      return !isInLine(row);
     }
+    leave(row, false);
     Lane lane = lane(row.route());
-    if (row.number() == called || hasRoom(lane, row)) {
-      lane.window().take(context.nowMillis());
-      places.noteBegun(row, context.nowMillis());
-      return true;
+    if (row.number() != called && !mayStart(lane, row)) {
+      join(row);
+      return false;
     }
-    if (row.isByName()) {
-      // Its seller is likely to be in a line too, and so not at the cash root in time for a bid.
+    lane.window.start();
+    Standing.STARTED.give(row, context.nowMillis());
+    if (row.tag().isPresent() && wouldBidFail(row)) {
       row.dropTag();
     }
-    places.noteWaiting(row, dueMillis(row.instructedMillis(), row.deadline(), row.holdsSecret()));
-    join(row);
-    return false;
+    return true;
   }
 
-  /** A sale whose buyer is away finds out nothing, so a purchase may pass a line of them. */
-  private boolean hasRoom(Lane lane, InstructionRow row) {
-    return lane.line().isEmpty()
-        ? lane.window().hasRoom()
-        : !row.holdsSecret()
-            && !row.isByName()
-            && lane.window().hasASecondTry()
-            && table.at(lane.line().first()).holdsSecret();
+  /** A sale whose buyer is away finds out nothing, so a ticket's taker may pass a line of them. */
+  private boolean mayStart(Lane lane, InstructionRow row) {
+    if (!yields(row) && !lane.window.hasQueue(context.nowMillis())) {
+      return true;
+    } else if (dueMillis(row) < lane.line.firstDueMillis()) {
+      return lane.window.hasRoom();
+    }
+    return !(yields(row) || row.holdsSecret() || row.isByName())
+        && lane.window.tries(context.nowMillis()) < 2
+        && table.at(lane.line.first()).holdsSecret();
   }
 
-  private void join(InstructionRow row) {
-    lane(row.route()).line().add(row.slot(), places.millis(row), row.number());
+  /**
+   * A bid that fails costs twice the messages that one saves. Banks see which purchases bid, so this
+   * never goes by how this ledger's own bids have fared.
+   */
+  private boolean wouldBidFail(InstructionRow row) {
+    Ladder ladder = context.ladder();
+    // The securities root waits only a margin for an EXPECT that its bid has outrun.
+    if (lane(Route.SECURITIES_TRANSFER).window.peakLagMillis()
+        > 2 * lane(Route.CASH_TRANSFER).window.peakLagMillis() + ladder.hopMillis()) {
+      return true;
+    }
+    long nowMillis = context.nowMillis();
+    Window window = lane(Route.TRADE).window;
+    // Where syncs are slow, an attempt by READY may not fit at all.
+    return row.isGuessing()
+        && window.hasQueue(nowMillis)
+        && lag.queueMillis(Route.TRADE) == lag.millis(Route.TRADE)
+        && (nowMillis - row.instructedMillis() > LATEST_BID_MILLIS
+            || LAGS_FOR_A_SECOND_TRY * (lag.millis(Route.TRADE) - window.usualLagMillis(nowMillis))
+                > ladder.expiryMillis(row.deadline()) - nowMillis);
+  }
+
+  /** It waits, whatever the window. */
+  void join(InstructionRow row) {
+    leave(row, false);
+    Lane lane = lane(row.route());
+    (yields(row) ? Standing.YIELDS : Standing.WAITS).give(row, dueMillis(row));
+    lane.line.add(row);
+    if (yields(row)) {
+      lane.window.widen();
+      // Its seller is likely to be in a crowd too, and so not at the cash root in time for a bid.
+      row.dropTag();
+    }
+  }
+
+  public boolean isInLine(InstructionRow row) {
+    return Standing.of(row) != Standing.STARTED;
   }
 
   void leaveLine(InstructionRow row) {
-    if (places.waits(row)) {
-      lane(row.route()).line().remove(row.slot(), places.millis(row));
-      places.clear(row);
+    if (isInLine(row)) {
+      lane(row.route()).line.remove(row);
+      row.setPlace(0);
+    }
+  }
+
+  void rehashed(InstructionRow row) {
+    if (isInLine(row)) {
+      lane(row.route()).line.remove(row);
+      lane(row.route()).line.add(row);
     }
   }
 
   /** Its lock has been up the route and back, so it now waits for its counterparty. */
   public void refunded(InstructionRow row) {
-    if (places.hasBegun(row)) {
-      lane(row.route()).window().giveBack(places.millis(row), false);
-      places.noteBegun(row, LONG_AGO_MILLIS);
+    if (row.place() != 0 && !isInLine(row)) {
+      leave(row, false);
+      Standing.STARTED.give(row, LONG_AGO_MILLIS);
     }
   }
 
-  /** {@code done} is whether the network has done what the party took its place for. */
+  /** {@code done} is whether the network has done what the side took its place for. */
   public void leave(InstructionRow row, boolean done) {
     leaveLine(row);
-    if (places.hasBegun(row)) {
-      Lane lane = lane(row.route());
-      lane.window().giveBack(places.millis(row), done);
-      if (done && places.millis(row) != LONG_AGO_MILLIS) {
-        lane.settling().note(context.nowMillis() - places.millis(row), context.nowMillis());
-      }
-      places.clear(row);
-      if (done && row.isByName() && row.route() == Route.TRADE && tradesQueue()) {
-        ranks.settled(row.rank());
-      }
+    if (row.place() != 0) {
+      Window window = lane(row.route()).window;
+      window.giveBack(Standing.millis(row), done);
+      row.setPlace(0);
     }
   }
 
   /** When it got its place: now, if it still waits for one, and 0 if it has asked for none. */
   public long begunMillis(InstructionRow row) {
-    return places.waits(row) ? context.nowMillis() : places.millis(row);
-  }
-
-  /** Whether trades wait here, or many lately did. */
-  public boolean isOverloaded() {
-    return hasLine(Route.TRADE) || lane(Route.TRADE).window().isAfterOverload(advancedMillis);
+    return isInLine(row) ? context.nowMillis() : Standing.millis(row);
   }
 
   /** Whether many trades are open, and many have lately settled. */
   public boolean isBusy() {
-    return lane(Route.TRADE).window().isBusy();
+    return lane(Route.TRADE).window.isBusy();
   }
 
-  public boolean isInLine(InstructionRow row) {
-    return places.waits(row);
-  }
-
-  /** For how long trades have met no queue, and no slow syncs. */
+  /** For how long trades have met no queue. */
   public long calmMillis() {
-    return lane(Route.TRADE).window().calmMillis();
+    return Math.max(0, -lane(Route.TRADE).window.wakeMillis(advancedMillis));
   }
 
-  private boolean tradesQueue() {
-    return lane(Route.TRADE).window().hasQueue(advancedMillis);
-  }
-
-  boolean hasLine(Route route) {
-    return !lane(route).line().isEmpty();
+  public boolean hasLine(Route route) {
+    return !lane(route).line.isEmpty();
   }
 
   @SuppressWarnings("EnumOrdinal") // They were listed in that order.
@@ -369,49 +368,21 @@ public final class Pacer {
     return lanes.get(route.ordinal());
   }
 
-  /** Before anything else happens to a party at this time. */
-  void advance() {
-    if (context.nowMillis() > advancedMillis) {
-      long millis = context.nowMillis() - advancedMillis;
-      if (!hasLine(Route.TRADE)
-          && lane(Route.TRADE).window().isShort(lag.queueMillis(Route.TRADE))) {
-        ranks.fade(millis);
-      }
-      advancedMillis = context.nowMillis();
+  /** Before anything else happens to a side at this time. */
+  void runTimers(TidyingPace pace, Consumer<InstructionRow> resume) {
+    long nowMillis = context.nowMillis();
+    if (nowMillis > advancedMillis) {
+      long millis = nowMillis - advancedMillis;
+      commitMillis = Math.min(millis, gapMillis);
+      advancedMillis = nowMillis;
       for (Lane lane : lanes) {
-        lane.window()
-            .advance(
-                advancedMillis,
-                lag.millis(lane.route()),
-                lag.queueMillis(lane.route()),
-                lane.line().size());
-        noteSpell(lane, millis);
-        if (mayBeRefusing(lane)) {
-          lane.window().noteOverload(millis);
-        }
+        advance(lane, nowMillis);
       }
+      gapMillis = lane(Route.TRADE).window.isEmpty() ? 0 : Math.min(millis, 1_000);
     }
-  }
-
-  private void noteSpell(Lane lane, long millis) {
-    long lagMillis = lag.millis(lane.route());
-    boolean holdsBack = lane.window().isQueue(lagMillis) || !lane.line().isEmpty();
-    if (holdsBack || 2 * lagMillis >= context.ladder().hopMillis()) {
-      lane.spell().note(millis, holdsBack && lane.window().isBusy(), advancedMillis);
-    }
-  }
-
-  private boolean mayBeRefusing(Lane lane) {
-    return lane.window().isLong(lane.line().size())
-        || (lane.route() == Route.TRADE && tradesQueue() && ranks.cutsMany());
-  }
-
-  void callNext(BooleanSupplier hasPace, Consumer<InstructionRow> resume) {
     for (Lane lane : lanes) {
-      while (!lane.line().isEmpty()
-          && (lane.window().hasRoom() || isLastCall(lane))
-          && hasPace.getAsBoolean()) {
-        InstructionRow row = table.at(lane.line().first());
+      while (!lane.line.isEmpty() && isDue(lane) && pace.allowsStep(nowMillis)) {
+        InstructionRow row = table.at(lane.line.first());
         leaveLine(row);
         called = row.number();
         resume.accept(row);
@@ -420,59 +391,91 @@ public final class Pacer {
     called = 0;
   }
 
-  /** It was taken, so it gets its chance, unless the queue is so long that it would only lapse. */
-  private boolean isLastCall(Lane lane) {
+  private void advance(Lane lane, long nowMillis) {
+    long marginMillis = context.ladder().hopMillis();
+    long lagMillis = lag.millis(lane.route);
+    long queueMillis = lag.queueMillis(lane.route);
+    long owedASecond = 0;
+    if (lane.line.isEmpty()) {
+      lane.standingMillis = marginMillis;
+    } else if (!lane.line.presses()) {
+      lane.standingMillis =
+          Math.min(lane.standingMillis, lag.heardMillis(lane.route).orElse(marginMillis));
+      long withinMillis = Math.max(leftMillis(lane) - 8 * marginMillis, 12 * marginMillis);
+      owedASecond = lane.line.size() * 1_000L / withinMillis;
+    }
+    long ownMillis = Math.clamp(lagMillis - lane.standingMillis, 0, queueMillis);
+    lane.window.advance(nowMillis, lane.line, lagMillis, queueMillis, ownMillis, owedASecond);
+  }
+
+  /** The first in line has a last call, unless the queue is so long that it would only lapse. */
+  private boolean isDue(Lane lane) {
+    if (isBlocked.test(lane.route)) {
+      return false;
+    } else if (lane.window.hasRoom() || lane.line.firstDueMillis() == LONG_AGO_MILLIS) {
+      return true;
+    }
     Ladder ladder = context.ladder();
-    InstructionRow first = table.at(lane.line().first());
-    long commitMillis = lane.spell().commitMillis();
-    long leftMillis =
-        context.headroom().expiryMillis(first.scope(), first.deadline()) - context.nowMillis();
-    return leftMillis < Math.max(ladder.longestAttemptMillis() / 3, COMMITS_A_TRADE * commitMillis)
-        && lag.queueMillis(lane.route()) - commitMillis
-            < MOST_MARGINS_AT_A_LAST_CALL * ladder.hopMillis();
+    return lag.queueMillis(lane.route) - commitMillis < MOST_MARGINS_OF_LAG * ladder.hopMillis()
+        && leftMillis(lane)
+            < Math.max(ladder.longestAttemptMillis() / 3, COMMITS_A_TRADE * commitMillis);
+  }
+
+  private long leftMillis(Lane lane) {
+    InstructionRow first = table.at(lane.line.first());
+    return context.headroom().expiryMillis(first.scope(), first.deadline()) - context.nowMillis();
   }
 
   long nextTimerMillis() {
     for (Lane lane : lanes) {
-      if (!lane.line().isEmpty()) {
+      if (!lane.line.isEmpty() && !isBlocked.test(lane.route)) {
         return context.nowMillis() + TURN_MILLIS;
       }
     }
     return Timers.NEVER;
   }
 
-  Section spellsSection() {
-    return Section.flat(
-        "spells",
-        out -> lanes.forEach(lane -> lane.spell().write(out)),
-        in -> lanes.forEach(lane -> lane.spell().restore(in)));
-  }
-
   Section section() {
-    return new Section("windows", this::freeze, this::restore);
+    return new Section("admission", this::freeze, this::restore);
   }
 
   private Frozen freeze() {
+    Rows<Details> rows = table.rows().freeze();
     return Frozen.inOrder(
-        Frozen.copyOf(out -> ranks.write(out.writeLong(advancedMillis))),
-        Frozen.copyOf(out -> lanes.forEach(lane -> lane.window().write(out))),
-        Frozen.copyOf(out -> lanes.forEach(lane -> lane.settling().write(out))),
-        places.freeze());
-  }
-
-  private void restore(ByteReader in) {
-    advancedMillis = in.readLong();
-    ranks.restore(in);
-    lanes.forEach(lane -> lane.window().restore(in));
-    lanes.forEach(lane -> lane.settling().restore(in));
-    places.restore(
-        in,
-        row -> {
-          if (places.waits(row)) {
-            join(row);
-          } else if (places.hasBegun(row)) {
-            lane(row.route()).window().take(places.millis(row));
+        Frozen.copyOf(out -> {
+          out.writeBoolean(true).writeVarint(advancedMillis).writeVarint(commitMillis).writeVarint(gapMillis);
+          lanes.forEach(lane -> lane.window.write(out.writeVarint(lane.standingMillis)));
+        }),
+        out -> {
+          for (int slot : rows.sortedBy(InstructionTable.numbersIn(rows))) {
+            out.writeVarint(new InstructionRow(rows, slot).place());
           }
         });
   }
+
+  /** The books of earlier releases say only, by their phases, which sides wait. */
+  private void restore(ByteReader in) {
+    boolean hasPlaces = in.readBoolean();
+    if (hasPlaces) {
+      advancedMillis = in.readVarint();
+      commitMillis = in.readVarint();
+      gapMillis = in.readVarint();
+      for (Lane lane : lanes) {
+        lane.standingMillis = in.readVarint();
+        lane.window.restore(in);
+      }
+    }
+    for (int slot : table.rows().sortedBy(InstructionTable.numbersIn(table.rows()))) {
+      InstructionRow row = table.at(slot);
+      row.setPlace(hasPlaces ? in.readVarint() : 0);
+      if (isInLine(row)) {
+        lane(row.route()).line.add(row);
+      } else if (row.place() != 0) {
+        lane(row.route()).window.count(Standing.millis(row), 1);
+      } else if (!hasPlaces && StartGate.waitsForATurn(row)) {
+        join(row);
+      }
+    }
+  }
+
 }

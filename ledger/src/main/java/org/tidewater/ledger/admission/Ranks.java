@@ -2,7 +2,9 @@ package org.tidewater.ledger.admission;
 
 import static java.util.Objects.requireNonNull;
 
+import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.CommonId;
+import org.tidewater.protocol.value.Kind;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.protocol.wire.ByteReader;
@@ -10,20 +12,21 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Two ledgers that each refused half of their trades by name would leave a quarter whole. So a
- * trade has a rank, from terms that both sides have, and each ledger refuses the highest first. The
- * ranks of what settles then show a ledger which trades its counterparties are refusing.
+ * trade has a rank, from terms that both sides have, and each ledger refuses the highest first.
  */
 public final class Ranks {
   /** Ranks are spread evenly below this. */
   static final long LIMIT = 1 << 20;
 
-  private static final long SMOOTHING = 48;
-  private static final long FADING_MILLIS = 3_000;
+  private Ranks() {}
 
-  private long mean = LIMIT / 2;
-
+  /** It is 0 for any order but a trade by name. */
   public static long of(Order.Settle trade) {
-    CommonId id = requireNonNull(trade.byName()).commonId();
+    ByName byName = trade.byName();
+    if (byName == null || trade.kind() != Kind.TRADE) {
+      return 0;
+    }
+    CommonId id = byName.commonId();
     long terms = digitsOf(requireNonNull(trade.securities()));
     terms += id == null ? 0 : id.value().hashCode();
     return Math.unsignedMultiplyHigh(terms * 0x9e3779b97f4a7c15L, LIMIT);
@@ -38,30 +41,4 @@ public final class Ranks {
     return digits;
   }
 
-  void settled(long rank) {
-    mean += (rank - mean) / SMOOTHING;
-  }
-
-  /** It allows a fifth more than has lately settled, to find out when there is room again. */
-  boolean maySettle(long rank) {
-    return rank < 2 * (mean + mean / 5);
-  }
-
-  /** More than chance would. */
-  boolean cutsMany() {
-    return !maySettle(LIMIT * 7 / 8);
-  }
-
-  /** The route has had room to spare for so long. */
-  void fade(long millis) {
-    mean += (LIMIT / 2 - mean) * Math.min(millis, FADING_MILLIS) / FADING_MILLIS;
-  }
-
-  void write(ByteWriter out) {
-    out.writeVarint(mean);
-  }
-
-  void restore(ByteReader in) {
-    mean = in.readVarint();
-  }
 }

@@ -1,126 +1,113 @@
 package org.tidewater.ledger.admission;
 
+import org.tidewater.ledger.command.ByName;
+import org.tidewater.ledger.command.Order;
 import org.tidewater.protocol.ladder.Ladder;
+import org.tidewater.protocol.value.Kind;
 
 /**
- * The one rule for a 429: a new side is put off if it has less time left than it needs. It needs
- * the longest of three times: a reserve, its way through the network, and its wait in line with
- * some to spare. See journal/one-rule-for-a-429.md.
+ * The one rule for a 429: a new side is refused if it has less time left than it needs. That is the
+ * delay that it would meet, stretched by its rank, and never less than it takes to settle safely.
+ * See journal/one-controller.md.
  */
-public record RefusalRule(Ladder ladder) {
-  /** How a side finds its counterparty. */
+record RefusalRule(Ladder ladder) {
+  /** How a side finds its counterparty, and so how many times over it counts a lag and a wait. */
   enum Meeting {
-    /** It has a ticket, or pays. Its counterparty is waiting, so it is the last to be put off. */
-    TAKES,
-    ISSUES,
-    GUESSES,
-    NOTES;
+    /** It has a ticket, or pays. Its counterparty is waiting, so it is the last to be refused. */
+    TAKES(0, 167),
+    ISSUES(0, 200),
+    GUESSES(18, 200),
+    NOTES(32, 400);
 
-    boolean isByName() {
-      return this == GUESSES || this == NOTES;
+    private final long lags;
+    private final long percentOfWait;
+
+    Meeting(long lags, long percentOfWait) {
+      this.lags = lags;
+      this.percentOfWait = percentOfWait;
+    }
+
+    static Meeting of(Order.Settle order) {
+      ByName byName = order.byName();
+      if (byName != null) {
+        return byName.commonId() == null ? NOTES : GUESSES;
+      }
+      return order.kind() != Kind.TRADE || order.ticket() != null ? TAKES : ISSUES;
     }
   }
 
-  /** What has lately happened on its route. Each includes those before it. */
-  enum Past {
-    CALM,
-    QUEUE,
-    /** Others were put off. They come back together, and bring the queue back. */
-    REFUSALS
-  }
-
   /**
-   * @param lagsMillis what the route's lag will add to its notes
+   * @param rank as {@link Ranks#of}
+   * @param lagMillis its route's lag now
+   * @param usualLagMillis the mean of that while this ledger has been busy
+   * @param waitMillis until it would be done, at the rate at which others have settled
+   * @param reserveMillis what a late retry would need, since its counterparty has turned to notes
    * @param channelMillis how long its first note would wait for its pair's channel
-   * @param isQuiet whether there has been no queue for as long as an attempt
+   * @param hostMillis how long it would wait to be logged
    */
-  record Notes(long lagsMillis, long channelMillis, boolean isQuiet) {
-    static final Notes NONE = new Notes(0, 0, true);
+  record Evidence(
+      Meeting meeting,
+      long rank,
+      long lagMillis,
+      long usualLagMillis,
+      long waitMillis,
+      long reserveMillis,
+      long channelMillis,
+      long hostMillis) {}
+
+  /**
+   * A host gives up a whole batch that has waited 2 s for it, whatever its ranks. So the highest
+   * rank is refused after this wait there, and the lowest after twice as long.
+   */
+  static final long HOST_MILLIS = 900;
+
+  /** A busy network shows this much lag and this much wait, and still has room. */
+  private static final long FREE_LAG_MILLIS = 100;
+
+  private static final long FREE_WAIT_MILLIS = 1_250;
+
+  /** The highest rank counts a delay so many times more than the lowest does. */
+  private static final long RANK_TIMES = 3;
+
+  /** A slower network slows a channel, and all that follows it. */
+  private static final long CHANNEL_TIMES = 5;
+
+  boolean admits(Evidence side, long leftMillis) {
+    boolean isLoggedInTime =
+        side.meeting().lags == 0
+            || side.hostMillis() * (Ranks.LIMIT + side.rank()) <= 2 * HOST_MILLIS * Ranks.LIMIT;
+    long neededMillis = Math.max(rankedMillis(side), safeMillis(side));
+    return isLoggedInTime && leftMillis >= neededMillis + CHANNEL_TIMES * side.channelMillis();
   }
 
   /**
-   * @param millis until it would be done, at the rate at which others have settled
-   * @param hostMillis as in {@link Pacer.Ahead}
-   * @param rank as {@link Ranks#of}, or {@link Ranks#LIMIT} if its counterparty is refusing such
-   * @param hasLasted whether the overload has outlasted any burst
+   * What decides in a lasting overload. It is mostly lag, since ledgers that share a queue see the
+   * same lag, and so refuse the same trades.
    */
-  record Line(long millis, long hostMillis, long rank, boolean hasLasted) {
-    static final Line NONE = new Line(0, 0, 0, false);
+  static long rankedMillis(Evidence side) {
+    Meeting meeting = side.meeting();
+    long delayMillis =
+        meeting.lags * Math.max(0, side.usualLagMillis() - FREE_LAG_MILLIS)
+            + Math.max(0, side.waitMillis() - FREE_WAIT_MILLIS) * meeting.percentOfWait / 150;
+    return delayMillis + delayMillis * RANK_TIMES * side.rank() / Ranks.LIMIT;
   }
 
-  /** {@code attemptMillis} is how long an attempt is expected to take, if longer than usual. */
-  record Evidence(Meeting meeting, Past past, long attemptMillis, Notes notes, Line line) {}
-
-  // The thousandths of its time that a side may spend in line. The rest is in hand for a network
-  // that slows down. By name it is between the first two, according to its rank.
-  private static final long LEAST_SHARE = 250;
-  private static final long MOST_SHARE = 500;
-  private static final long TAKERS_SHARE = 600;
-
-  /** A long line lets a burst through. In a lasting overload, the waits of two sides add up. */
-  private static final long PERCENT_IF_IT_LASTS = 40;
-
-  /** A wait counts so many times over, since a slower network slows notes and attempts alike. */
-  private static final long CAUTION_WITH_NOTES = 4;
-
-  // A host gives up a whole batch that has waited 2 s for it, whatever its ranks. So a side by name
-  // is put off sooner, after a wait between these.
-  static final long LEAST_HOST_MILLIS = 800;
-  private static final long MOST_HOST_MILLIS = 1_800;
-
-  long neededMillis(Evidence side) {
-    return Math.max(
-        reserveMillis(side.meeting(), side.past()),
-        Math.max(wayMillis(side), lineMillis(side.meeting(), side.line())));
-  }
-
-  /** The least time that a side needs once others have been put off. */
-  public long reserveAfterRefusalsMillis(boolean isByName) {
-    return (isByName ? 3 : 2) * ladder.longestAttemptMillis() / 4;
-  }
-
-  /** By name it may be a late retry, whose counterparty has turned to notes. */
-  private long reserveMillis(Meeting meeting, Past past) {
-    return switch (past) {
-      case CALM -> 0;
-      case QUEUE -> meeting.isByName() ? ladder.shortestAttemptMillis() : 0;
-      case REFUSALS -> reserveAfterRefusalsMillis(meeting.isByName());
-    };
-  }
-
-  private long wayMillis(Evidence side) {
-    return Math.max(
-        side.attemptMillis(), side.meeting() == Meeting.NOTES ? notesMillis(side.notes()) : 0);
-  }
-
-  private long notesMillis(Notes notes) {
-    if (notes.channelMillis() == 0 && notes.isQuiet()) {
-      return ladder.shortestAttemptMillis() / 2;
-    }
-    long leastMillis =
-        notes.channelMillis() > ladder.hopMillis()
-            ? ladder.longestAttemptMillis() / 3
-            : ladder.shortestAttemptMillis();
-    return leastMillis
-        + CAUTION_WITH_NOTES * notes.channelMillis()
-        + Math.min(notes.lagsMillis(), 2 * ladder.longestAttemptMillis());
-  }
-
-  private static long lineMillis(Meeting meeting, Line line) {
-    long mostHostMillis =
-        MOST_HOST_MILLIS - (MOST_HOST_MILLIS - LEAST_HOST_MILLIS) * line.rank() / Ranks.LIMIT;
-    if (line.rank() == Ranks.LIMIT || (meeting.isByName() && line.hostMillis() > mostHostMillis)) {
-      return Long.MAX_VALUE;
-    }
-    long share =
-        switch (meeting) {
-          case TAKES -> TAKERS_SHARE;
-          case ISSUES -> MOST_SHARE;
-          case GUESSES, NOTES ->
-              MOST_SHARE - (MOST_SHARE - LEAST_SHARE) * line.rank() / Ranks.LIMIT;
+  /** A lag counts only up to a part of an attempt. Any longer one is a stall, and may end now. */
+  private long safeMillis(Evidence side) {
+    long longestMillis = ladder.longestAttemptMillis();
+    long attemptMillis = Math.min(Window.LAGS_A_TRADE * side.lagMillis(), longestMillis / 2);
+    long wayMillis =
+        switch (side.meeting()) {
+          case TAKES -> 0;
+          case ISSUES -> attemptMillis;
+          case GUESSES -> Math.min(3 * attemptMillis, 3 * longestMillis / 4);
+          case NOTES -> Math.max(attemptMillis, 3 * Meeting.NOTES.lags * side.usualLagMillis() / 2);
         };
-    long percent = meeting.isByName() && line.hasLasted() ? PERCENT_IF_IT_LASTS : 100;
-    long caution = meeting == Meeting.NOTES ? CAUTION_WITH_NOTES : 1;
-    return caution * line.millis() * 1_000 * 100 / (share * percent) + 1;
+    long reserveMillis =
+        side.meeting().lags == 0
+            ? Math.min(side.reserveMillis(), longestMillis / 3)
+            : side.reserveMillis();
+    return Math.max(
+        Math.max(wayMillis, reserveMillis), side.waitMillis() * side.meeting().percentOfWait / 100);
   }
 }

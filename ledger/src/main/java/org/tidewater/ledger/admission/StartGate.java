@@ -22,7 +22,10 @@ import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Timers;
+import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.ledger.agreement.AgreementRow.Pairing;
+import org.tidewater.ledger.attempt.AttemptRow.Getting;
 
 /**
  * Lets funded parties start only as fast as the network can take them. It never decides who gets
@@ -33,17 +36,12 @@ public final class StartGate {
   private final InstructionTable table;
   private final Function<Tree, Relay> relays;
   private final Driver driver;
-  private final StrandedParties stranded;
-
   private final CrowdedOut noRoomInSecurities;
   private final CrowdedOut noRoomInCash;
 
-  /** One for each route, so that a queue on one holds back nobody on another. */
-  private final Map<Route, Crowd> crowds = new EnumMap<>(Route.class);
-
   private final Pacer pacer;
-  private final Lag lag;
   private final Consumer<InstructionRow> withdraw;
+  private final Consumer<InstructionRow> resume = this::resume;
 
   /** Of all who start again after being set aside. */
   private final TidyingPace pace = TidyingPace.forStarts();
@@ -60,7 +58,6 @@ public final class StartGate {
       Context context,
       InstructionTable table,
       Function<Tree, Relay> relays,
-      Lag lag,
       Pacer pacer,
       Driver driver) {
     this.context = context;
@@ -68,13 +65,7 @@ public final class StartGate {
     this.relays = relays;
     this.driver = driver;
     this.withdraw = driver::withdraw;
-    this.lag = lag;
     this.pacer = pacer;
-
-    for (Route route : Route.values()) {
-      crowds.put(route, new Crowd(context, table, lag, route));
-    }
-    this.stranded = new StrandedParties(tree -> relay(tree).isParentCongested());
     this.noRoomInSecurities = new CrowdedOut(context, table, Tree.SECURITIES);
     this.noRoomInCash = new CrowdedOut(context, table, Tree.CASH);
   }
@@ -87,20 +78,20 @@ public final class StartGate {
   public @Nullable Phase barrier(InstructionRow row) {
     if (row.scope().stepsUp() == 0) {
       return null;
-    } else if (row.has(OUT) && relay(row.tree(OUT)).isParentCongested()) {
-      stranded.add(row.tree(OUT), table.enrol(row));
-    } else if (row.has(IN) && relay(row.tree(IN)).isParentCongested()) {
-      stranded.add(row.tree(IN), table.enrol(row));
+    } else if (isStalled(row, OUT) || isStalled(row, IN)) {
+      pacer.join(row);
+      return Phase.STALLED;
     } else if (row.has(IN) && isCrowdedOut(row)) {
       crowdedOut(row.tree(IN)).join(row, withdraw);
       row.dropTag();
       someMayWait = true;
       return Phase.NO_ROOM;
-    } else {
-      return null;
     }
-    someMayWait = true;
-    return Phase.STALLED;
+    return null;
+  }
+
+  private boolean isStalled(InstructionRow row, Direction leg) {
+    return row.has(leg) && relay(row.tree(leg)).isParentCongested();
   }
 
   private boolean isCrowdedOut(InstructionRow row) {
@@ -134,43 +125,30 @@ public final class StartGate {
 
   /** Queues a party, and returns its phase, unless it may begin now. */
   public @Nullable Phase queue(InstructionRow row) {
-    if (row.number() == admitted) {
-      // The room is a window too, and the crowd's would undo the order that both sides share.
+    // The room is a window too, and the pacer's would undo the order that both sides share.
+    if (row.number() == admitted
+        || !Pacer.needsAPlace(row)
+        || (row.failures() > 0 && !row.isDeferred())) {
       return null;
-    } else if (!row.isDeferred()) {
-      return !isPaced(row) || row.failures() > 0 || takeTurn(row) ? null : Phase.IN_LINE;
-    } else if (crowd(row.route()).takeTurn(row)) {
-      return null;
+    } else if (!pacer.takeTurn(row)) {
+      return Phase.IN_LINE;
     }
-    // Its seller is likely to be in a crowd too, and so not at the cash root in time for a bid.
-    row.dropTag();
-    someMayWait = true;
-    return Phase.IN_CROWD;
+    return null;
   }
 
-  private boolean takeTurn(InstructionRow row) {
-    boolean begins = pacer.takeTurn(row);
-    if (begins && pacer.calmMillis() == 0 && wouldBidFail()) {
-      row.dropTag();
-    }
-    return begins;
-  }
-
-  /** The securities root waits only a margin for an EXPECT that its bid has outrun. */
-  private boolean wouldBidFail() {
-    return lag.millis(Route.SECURITIES_TRANSFER)
-        > 2 * lag.millis(Route.CASH_TRANSFER) + context.ladder().hopMillis();
-  }
-
-  /** A transfer's receiver sends only an EXPECT, without which its payer's lock would fail. */
-  private static boolean isPaced(InstructionRow row) {
-    return row.has(OUT) && !row.scope().isInternal();
+  static boolean waitsForATurn(InstructionRow row) {
+    return switch (row.phase()) {
+      case STALLED, IN_CROWD, IN_LINE -> true;
+      case UNMATCHED -> row.pairing() == Pairing.WAITING && row.getting() == Getting.OPEN;
+      default -> false;
+    };
   }
 
   /** A party has its outcome. */
   public void ended(InstructionRow row, boolean settled) {
-    if (settled && row.isDeferred()) {
-      crowd(row.route()).settled();
+    if (settled && pacer.hasLine(row.route())) {
+      // Or a line could never move faster than the pace, however much the route carries.
+      pace.giveBack();
     }
     pacer.leave(row, settled);
   }
@@ -178,50 +156,32 @@ public final class StartGate {
   /** Takes a party out of whichever queue it is in. */
   public void leave(InstructionRow row) {
     switch (row.phase()) {
-      case STALLED -> stranded.remove(row.number());
       case NO_ROOM -> crowdedOut(row.tree(IN)).remove(row);
-      case IN_CROWD -> crowd(row.route()).remove(row);
-      case IN_LINE, UNMATCHED -> pacer.leaveLine(row);
+      case STALLED, IN_CROWD, IN_LINE, UNMATCHED -> pacer.leaveLine(row);
       default -> {}
     }
   }
 
   public void rehashed(InstructionRow row) {
-    if (row.phase() == Phase.IN_CROWD) {
-      crowd(row.route()).add(row);
-    }
-  }
-
-  private Crowd crowd(Route route) {
-    return requireNonNull(crowds.get(route));
+    pacer.rehashed(row);
   }
 
   public boolean hasCrowd(Route route) {
-    return (someMayWait && !crowd(route).isEmpty()) || pacer.hasLine(route);
+    return pacer.hasLine(route);
   }
 
-  /** The crowds' timers are apart, since they run before the parties' own. */
+  /** The line's timers are apart, since they run before the parties' own. */
   public void runCrowds() {
-    pacer.advance();
-    if (someMayWait) {
-      crowds.values().forEach(crowd -> crowd.runTimers(this::hasPace, this::resume));
-    }
-    pacer.callNext(this::hasPace, this::resume);
+    pacer.runTimers(pace, resume);
   }
 
   public void runTimers() {
     if (!someMayWait) {
       return;
     }
-    while (stranded.canResume() && hasPace()) {
-      resume(table.get(stranded.removeNext()));
-    }
     admit(Tree.SECURITIES);
     admit(Tree.CASH);
-    someMayWait = !stranded.isEmpty() || !noRoomInSecurities.isEmpty() || !noRoomInCash.isEmpty();
-    for (Crowd crowd : crowds.values()) {
-      someMayWait |= !crowd.isEmpty();
-    }
+    someMayWait = !noRoomInSecurities.isEmpty() || !noRoomInCash.isEmpty();
   }
 
   private void admit(Tree tree) {
@@ -254,36 +214,21 @@ public final class StartGate {
       return pacer.nextTimerMillis();
     }
     long nowMillis = context.nowMillis();
-    boolean canResume = stranded.canResume() || canAdmit(Tree.SECURITIES) || canAdmit(Tree.CASH);
+    boolean canResume = canAdmit(Tree.SECURITIES) || canAdmit(Tree.CASH);
     long roundMillis =
         Math.min(noRoomInSecurities.nextRoundMillis(), noRoomInCash.nextRoundMillis());
-    long turnMillis = pacer.nextTimerMillis();
-    for (Crowd crowd : crowds.values()) {
-      turnMillis = Math.min(turnMillis, crowd.nextTimerMillis());
-    }
     return Math.min(
         Math.min(canResume ? pace.nextMillis(nowMillis, nowMillis) : Timers.NEVER, roundMillis),
-        turnMillis);
+        pacer.nextTimerMillis());
   }
 
   public List<Section> sections() {
     return List.of(
-        Section.flat("stranded", stranded::write, stranded::restore),
         new Section(
             "no-room-in-securities", noRoomInSecurities::freeze, noRoomInSecurities::restore),
         new Section("no-room-in-cash", noRoomInCash::freeze, noRoomInCash::restore),
-        new Section(
-            "crowds",
-            () ->
-                Frozen.inOrder(crowds.values().stream().map(Crowd::freeze).toArray(Frozen[]::new)),
-            in -> crowds.values().forEach(crowd -> crowd.restore(in))),
-        Section.flat(
-            "standing-lags",
-            out -> crowds.values().forEach(crowd -> crowd.writeStandingLag(out)),
-            in -> crowds.values().forEach(crowd -> crowd.restoreStandingLag(in))),
         Section.flat("starting-pace", pace::write, pace::restore),
-        pacer.section(),
-        pacer.spellsSection());
+        pacer.section());
   }
 
   private Relay relay(Tree tree) {

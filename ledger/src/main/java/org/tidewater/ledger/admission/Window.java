@@ -5,275 +5,280 @@ import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
- * How much of one route's work may be under way. With no queue on the route there is no limit. With
- * one it follows what has lately settled, so work enters about as fast as it ends.
+ * How many of one route's sides may be under way. It grows while the lag is under its aim, and
+ * shrinks while it is over, but not below what the route is seen to carry. With no queue on the
+ * route it limits only sides that {@link StartLine.Standing#YIELDS yield}.
  */
 final class Window {
   /** Every ledger has so many places besides, so that a light one is seldom held up. */
   private static final long FEW = 32;
 
-  /** There is a place for each that settles in this long. */
+  /** The least window has a place for each side that settles in this long. */
   private static final long OPEN_MILLIS = 1_500;
 
-  // Where slow disks make a trade take longer than that, a window that followed the rate would
-  // shrink for ever. So it keeps this much of the best recent rate, up to that much of the present.
-  private static final long KEPT_OPEN_MILLIS = 1_000;
+  // Where slow commits make a trade take longer than that, a window that followed the rate would
+  // shrink for ever. So it keeps a second of the best recent rate, up to this much of the present.
   private static final long MOST_OPEN_MILLIS = 6_000;
   private static final long BEST_FADING_MILLIS = 64_000;
 
-  /** A queue that has not been seen for this long has gone. */
-  private static final long KEPT_MILLIS = 2_000;
-
-  /** One that has taken so many lags is waiting for its counterparty, and gives up its place. */
-  private static final long LAGS_A_TRADE = 8;
+  /** A side that has taken so many lags is waiting for its counterparty, and gives up its place. */
+  static final long LAGS_A_TRADE = 8;
 
   // For how long a place is kept, in steps of one hop's margin.
   private static final int LEAST_STEPS = 4;
   private static final int MOST_STEPS = 31;
 
-  /** A window that filled at once would go round the network as one wave. */
-  private static final long STEPS_TO_FILL = 4;
-
-  /**
-   * With less than this part of a margin in its queues, a route is idle and fills twice as fast.
-   */
-  private static final long IDLE_PARTS = 10;
-
-  /** The rate is a mean of about this long. Peaks would feed on the window's own bursts. */
+  /** The rate is a mean of about this long, and a queue is remembered at least as long. */
   private static final long MEAN_MILLIS = 2_000;
 
-  /** A low rate that nobody waited for says little of what the route can carry. */
-  private static final long IDLE_MEAN_MILLIS = 16_000;
+  /** The usual lag rises by a tenth of a second in each, so that no stall passes for an overload. */
+  private static final long USUAL_MILLIS = 3_000;
 
-  // The longer an overload has lasted, the more were refused and will come back.
-  private static final long AFTERMATH_TIMES = 3;
-  private static final long MOST_MARGINS_OF_AFTERMATH = 60;
+  /** The refused come back together, so a queue is remembered for so many usual lags more. */
+  private static final long LAGS_OF_A_WAKE = 20;
 
-  private static final long SECOND_MILLIS = 1_000;
-
-  /** The rate is in thousandths, so that a mean can follow a light ledger. */
+  /** Sizes and rates are in thousandths of a side, so that a mean can follow a light ledger. */
   private static final long PARTS = 1_000;
 
-  private final long marginMillis;
+  private final long stepMillis;
 
   /** The places that are still taken, by the step in which each was, from {@link #firstStep}. */
   private final int[] taken = new int[MOST_STEPS + 1];
 
   private long firstStep = 1;
   private int open;
+  private long size;
+  private long least;
+
+  /** Starts that are due whatever the size, so that all who yield start in time. */
+  private long owed;
+
+  private boolean yields;
+  private boolean isIdle;
   private long advancedMillis;
   private long queueUntilMillis;
-  private long slowUntilMillis;
-  private boolean isIdle;
-  private long waitedMillis;
-  private long aftermathUntilMillis;
 
   /** A long queue is measured seldom, and reads low in between. So its peak fades slowly. */
   private long peakLagMillis;
 
-  /** How much longer slow syncs make a trade take. A queue besides takes from it. */
-  private long syncingMillis;
-
+  private long usualLagMillis;
   private long sampledMillis;
   private long doneInSample;
   private long partsASecond;
   private long bestParts;
 
-  /** More places, which grow while the window is full and yet the lag is short. */
-  private long spare;
-
   Window(Ladder ladder) {
-    marginMillis = ladder.hopMillis();
+    stepMillis = ladder.hopMillis();
   }
 
-  private long earned() {
-    return partsASecond * OPEN_MILLIS / (SECOND_MILLIS * PARTS);
-  }
-
-  private long size() {
-    long kept = Math.min(bestParts * KEPT_OPEN_MILLIS, partsASecond * MOST_OPEN_MILLIS);
-    long syncing = partsASecond * syncingMillis / (SECOND_MILLIS * PARTS);
-    return FEW + Math.max(earned() + syncing, kept / (SECOND_MILLIS * PARTS)) + spare;
+  private long earned(long millis) {
+    return partsASecond * millis / (1_000 * PARTS);
   }
 
   /** The lag may be that of an outage which is over, so one in each step goes to find out. */
   boolean hasRoom() {
-    int inThisStep = taken[index(advancedMillis)];
-    return !applies(advancedMillis)
-        || inThisStep == 0
-        || (open < size() && inThisStep < FEW + size() / STEPS_TO_FILL);
+    return tries(advancedMillis) == 0 || owed >= PARTS || !isFull();
   }
 
-  /** Whether one more may go in this step, beside the one that goes to find out. */
-  boolean hasASecondTry() {
-    return taken[index(advancedMillis)] < 2;
+  /** A window that filled at once would go round the network as one wave. */
+  private boolean isFull() {
+    long places = Math.max(least, size / PARTS);
+    return open >= places || (!yields && tries(advancedMillis) >= FEW + places / 4);
   }
 
-  /** How long the present queue makes a trade take, if one has already gone to test it. */
-  long millisOnTheWay(long nowMillis, long queueMillis) {
-    boolean isTested =
-        nowMillis / marginMillis == advancedMillis / marginMillis && taken[index(nowMillis)] > 0;
-    return isTested ? LAGS_A_TRADE * queueMillis : 0;
+  /** How many have started in this step. */
+  int tries(long nowMillis) {
+    return nowMillis / stepMillis == advancedMillis / stepMillis ? taken[index(nowMillis)] : 0;
+  }
+
+  boolean isEmpty() {
+    return open == 0;
   }
 
   /** Whether many are open, and many have lately settled. */
   boolean isBusy() {
-    return open > FEW && earned() > FEW;
+    return hasManyOpen() && earned(OPEN_MILLIS) > FEW;
   }
 
-  /** For four seconds, which is longer than a burst takes to come in. */
-  boolean hasLongBeenOverloaded(long nowMillis) {
-    return aftermathUntilMillis - nowMillis
-        > MOST_MARGINS_OF_AFTERMATH * marginMillis - AFTERMATH_TIMES * SECOND_MILLIS;
+  private boolean hasManyOpen() {
+    return 2L * open >= 3 * FEW;
+  }
+
+  private boolean isQueue(long lagMillis) {
+    return 2 * lagMillis >= 3 * stepMillis;
   }
 
   boolean hasQueue(long nowMillis) {
     return nowMillis < queueUntilMillis;
   }
 
-  /** Whether it has lately lagged, if only through slow syncs. */
-  boolean isSlow(long nowMillis) {
-    return nowMillis < slowUntilMillis;
+  /** For how much longer its queue is remembered. Less than 0, it is how long ago that ended. */
+  long wakeMillis(long nowMillis) {
+    return Math.max(queueUntilMillis - nowMillis, isQueue(peakLagMillis) ? 0 : Long.MIN_VALUE);
   }
 
-  boolean isQueue(long lagMillis) {
-    return 2 * lagMillis >= 3 * marginMillis;
+  long peakLagMillis() {
+    return peakLagMillis;
   }
 
-  /** A busy network shows half of this, and still has room. */
-  boolean isShort(long lagMillis) {
-    return lagMillis < marginMillis;
+  /** An idle log takes no samples, so it fades by the clock too. */
+  long usualLagMillis(long nowMillis) {
+    return usualLagMillis
+        >> Math.clamp((nowMillis - advancedMillis) / MEAN_MILLIS, 0, Integer.SIZE);
   }
 
-  /** For how long there has been no queue, and no lag from slow syncs either. */
-  long calmMillis() {
-    return Math.max(0, advancedMillis - Math.max(queueUntilMillis, slowUntilMillis));
-  }
-
-  boolean applies(long nowMillis) {
-    return hasQueue(nowMillis) || isAfterOverload(nowMillis);
-  }
-
-  /** Whether some may lately have been refused, and so may come back. */
-  boolean isAfterOverload(long nowMillis) {
-    return nowMillis < aftermathUntilMillis;
-  }
-
-  boolean isLong(int waiting) {
-    return waiting > 0 && !isIdle && millisBehind(waiting) >= 2 * OPEN_MILLIS;
-  }
-
-  /** It has lasted this much longer. */
-  void noteOverload(long millis) {
-    long leftMillis = Math.max(0, aftermathUntilMillis - advancedMillis + millis);
-    long moreMillis = AFTERMATH_TIMES * Math.min(millis, SECOND_MILLIS);
-    aftermathUntilMillis =
-        advancedMillis
-            + Math.min(leftMillis + moreMillis, MOST_MARGINS_OF_AFTERMATH * marginMillis);
-  }
-
-  /** How long it would be until one that has so many others waiting before it is done. */
-  long millisBehind(long waiting) {
-    // A ledger that has settled next to nothing has only its idle route to go by.
-    long places = Math.max(FEW + (isIdle ? Math.min(spare, FEW) : 0), earned());
+  /**
+   * Until one with so many waiting before it is done. A ledger that has settled next to nothing
+   * goes by its {@link #FEW} places, each of which takes at least {@code tradeMillis}.
+   */
+  long millisBehind(long waiting, long tradeMillis) {
+    long few = isIdle ? 2 * FEW : FEW * OPEN_MILLIS / Math.max(OPEN_MILLIS, tradeMillis);
+    long places = Math.max(Math.max(1, few), earned(OPEN_MILLIS));
     return Math.max(0, waiting + open - FEW) * OPEN_MILLIS / places;
   }
 
-  void take(long takenMillis) {
-    if (takenMillis / marginMillis >= firstStep) {
-      taken[index(takenMillis)]++;
-      open++;
-    }
+  /** One more yields. A crowd's first window is a part of it, however it is spread. */
+  void widen() {
+    size += PARTS / FEW;
+  }
+
+  void start() {
+    owed = Math.max(0, owed - PARTS);
+    count(advancedMillis, 1);
   }
 
   void giveBack(long takenMillis, boolean done) {
-    if (takenMillis / marginMillis >= firstStep) {
-      taken[index(takenMillis)]--;
-      open--;
-    }
+    count(takenMillis, -1);
     doneInSample += done ? 1 : 0;
   }
 
-  private int index(long millis) {
-    return Math.floorMod(millis / marginMillis, taken.length);
+  /** A place that was taken then, unless it has been given up since. */
+  void count(long takenMillis, int change) {
+    if (takenMillis / stepMillis >= firstStep) {
+      taken[index(takenMillis)] += change;
+      open += change;
+    }
   }
 
-  /** Before any place is taken at this time. */
-  void advance(long nowMillis, long lagMillis, long queueMillis, int waiting) {
-    boolean someWait = waiting > 0;
+  private int index(long millis) {
+    return Math.floorMod(millis / stepMillis, taken.length);
+  }
+
+  /**
+   * Before any place is taken at this time.
+   *
+   * @param queueMillis the part of the lag that less work would shorten
+   * @param ownMillis the part of that which is not distance, or other ledgers' work
+   * @param owedASecond how many that yield must start each second, if all are to start in time
+   */
+  void advance(
+      long nowMillis,
+      StartLine line,
+      long lagMillis,
+      long queueMillis,
+      long ownMillis,
+      long owedASecond) {
+    long millis = nowMillis - advancedMillis;
     peakLagMillis = Math.max(lagMillis, peakLagMillis - (nowMillis / 2 - advancedMillis / 2));
-    waitedMillis = someWait ? nowMillis : waitedMillis;
-    endOldPlaces(nowMillis);
-    if (nowMillis - sampledMillis >= marginMillis) {
-      endSample(nowMillis);
+    advancedMillis = nowMillis;
+    isIdle = queueMillis < stepMillis / 10;
+    endOldPlaces();
+    // An outage says nothing of what the route can carry.
+    if (nowMillis - sampledMillis >= stepMillis && (doneInSample > 0 || line.isEmpty())) {
+      sample(queueMillis, !line.isEmpty());
     }
     // The line may be all that keeps the lag short, so it is never let go at once.
-    if (isQueue(queueMillis) || someWait || (hasQueue(nowMillis) && !isShort(queueMillis))) {
-      queueUntilMillis = nowMillis + KEPT_MILLIS;
+    if (isQueue(queueMillis) || line.presses() || (hasQueue(nowMillis) && queueMillis >= stepMillis)) {
+      size = hasQueue(nowMillis) || (!line.isEmpty() && !line.presses()) ? size : 0;
+      queueUntilMillis =
+          Math.max(queueUntilMillis, nowMillis + MEAN_MILLIS + LAGS_OF_A_WAKE * usualLagMillis);
     }
-    isIdle = queueMillis < marginMillis / IDLE_PARTS;
-    slowUntilMillis = isQueue(lagMillis) ? nowMillis + KEPT_MILLIS : slowUntilMillis;
-    syncingMillis = LAGS_A_TRADE * Math.max(0, lagMillis - queueMillis - queueMillis / 2);
-    long millis = Math.min(nowMillis - advancedMillis, marginMillis);
-    if (!isShort(queueMillis) || !applies(nowMillis)) {
-      spare -= Math.ceilDiv(spare * millis, 2 * marginMillis);
-    } else if (someWait && !hasRoom()) {
-      long most = Math.ceilDiv(size() * millis, isIdle ? marginMillis : 2 * marginMillis);
-      spare += Math.ceilDiv(most * (marginMillis - queueMillis), marginMillis);
-    }
-    advancedMillis = nowMillis;
+    yields = line.isEmpty() ? !hasQueue(nowMillis) : !line.presses();
+    least = yields ? FEW / 4 + owedASecond * 3 / 4 : leastFor(line.size(), lagMillis, queueMillis);
+    // Other trades make about six round trips, so the aim of those who yield keeps them quick.
+    long aimMillis = yields ? stepMillis / 4 : stepMillis;
+    millis = Math.min(millis, aimMillis);
+    owed = queueMillis < 4 * stepMillis ? Math.min(owed, PARTS - 1) + owedASecond * millis : 0;
+    resize(line.size(), aimMillis, aimMillis - (yields ? ownMillis : queueMillis), millis);
   }
 
-  private void endOldPlaces(long nowMillis) {
-    long steps = Math.ceilDiv(LAGS_A_TRADE * peakLagMillis, marginMillis);
-    long untilStep = nowMillis / marginMillis - Math.clamp(steps, LEAST_STEPS, MOST_STEPS);
+  /** A longer line earns more, so that the two sides of a trade wait about as long. */
+  private long leastFor(int waiting, long lagMillis, long queueMillis) {
+    long syncingMillis = LAGS_A_TRADE * Math.max(0, lagMillis - 3 * queueMillis / 2);
+    long kept = Math.min(bestParts / PARTS, earned(MOST_OPEN_MILLIS));
+    return FEW
+        + Math.min(waiting / 4, earned(1_000))
+        + Math.max(earned(OPEN_MILLIS + syncingMillis), kept);
+  }
+
+  private void resize(int waiting, long aimMillis, long spareMillis, long millis) {
+    if (waiting == 0 && yields) {
+      size = (open + least) * PARTS;
+    } else if (spareMillis < 0) {
+      long overMillis = yields ? Math.min(-spareMillis, aimMillis) : aimMillis;
+      size -= size * millis / (2 * stepMillis) * overMillis / aimMillis;
+    } else if (waiting > 0 && isFull() && !isQueue(usualLagMillis)) {
+      size = Math.max(size, Math.max(least, open) * PARTS);
+      // A start makes most of its work some round trips later, so near the aim it must go gently.
+      long most = (size + (yields ? 0 : 4 * FEW * PARTS)) * millis / stepMillis;
+      size += most * spareMillis / aimMillis * spareMillis / aimMillis;
+    }
+    size = Math.min(size, (2L * open + (yields ? waiting : 0) + FEW) * PARTS);
+  }
+
+  private void endOldPlaces() {
+    long steps = Math.ceilDiv(LAGS_A_TRADE * peakLagMillis, stepMillis);
+    long untilStep = advancedMillis / stepMillis - Math.clamp(steps, LEAST_STEPS, MOST_STEPS);
     for (; firstStep < untilStep && open > 0; firstStep++) {
-      int index = index(firstStep * marginMillis);
+      int index = index(firstStep * stepMillis);
       open -= taken[index];
       taken[index] = 0;
     }
     firstStep = Math.max(firstStep, untilStep);
   }
 
-  /** Idleness and an outage say nothing of what the route can carry. */
-  private void endSample(long nowMillis) {
-    boolean wasFull = waitedMillis > sampledMillis;
+  /** A low rate that nobody waited for says little, and neither does a light ledger's lag. */
+  private void sample(long queueMillis, boolean someWait) {
+    long millis = Math.min(advancedMillis - sampledMillis, 1_000);
+    long gainMillis =
+        Math.min((hasManyOpen() ? queueMillis : 0) - usualLagMillis, USUAL_MILLIS / 10);
     if (doneInSample > 0) {
-      long millis = Math.min(nowMillis - sampledMillis, SECOND_MILLIS);
-      long gain = doneInSample * SECOND_MILLIS * PARTS / millis - partsASecond;
-      long meanMillis = gain > 0 ? Math.max(millis, SECOND_MILLIS / 2) : IDLE_MEAN_MILLIS;
-      partsASecond += gain * millis / (wasFull ? MEAN_MILLIS : meanMillis);
+      long gain = doneInSample * 1_000 * PARTS / millis - partsASecond;
+      long meanMillis = gain > 0 ? Math.max(millis, MEAN_MILLIS / 4) : 8 * MEAN_MILLIS;
+      partsASecond += gain * millis / (someWait ? MEAN_MILLIS : meanMillis);
       bestParts = Math.max(partsASecond, bestParts - bestParts * millis / BEST_FADING_MILLIS);
-    } else if (wasFull) {
-      return;
+      usualLagMillis += Math.floorDiv(gainMillis * Math.min(millis, 2 * stepMillis), USUAL_MILLIS);
+    } else if (gainMillis < 0) {
+      long idleMillis = Math.min(advancedMillis - sampledMillis, USUAL_MILLIS);
+      usualLagMillis += Math.floorDiv(gainMillis * idleMillis, USUAL_MILLIS);
     }
-    sampledMillis = nowMillis;
+    sampledMillis = advancedMillis;
     doneInSample = 0;
   }
 
   void write(ByteWriter out) {
-    out.writeVarint(advancedMillis).writeVarint(queueUntilMillis).writeVarint(waitedMillis);
-    out.writeVarint(aftermathUntilMillis).writeVarint(slowUntilMillis).writeVarint(syncingMillis);
-    out.writeVarint(peakLagMillis).writeVarint(sampledMillis).writeVarint(doneInSample);
-    out.writeVarint(partsASecond).writeVarint(bestParts).writeVarint(spare).writeVarint(firstStep);
-    out.writeBoolean(isIdle);
+    out.writeVarint(firstStep).writeVarint(size).writeVarint(least).writeVarint(owed);
+    out.writeBoolean(yields).writeBoolean(isIdle).writeVarint(advancedMillis);
+    out.writeVarint(queueUntilMillis).writeVarint(peakLagMillis).writeVarint(usualLagMillis);
+    out.writeVarint(sampledMillis).writeVarint(doneInSample);
+    out.writeVarint(partsASecond).writeVarint(bestParts);
   }
 
-  /** Its places are then to be taken again. */
+  /** Its places are then to be counted again. */
   void restore(ByteReader in) {
+    firstStep = in.readVarint();
+    size = in.readVarint();
+    least = in.readVarint();
+    owed = in.readVarint();
+    yields = in.readBoolean();
+    isIdle = in.readBoolean();
     advancedMillis = in.readVarint();
     queueUntilMillis = in.readVarint();
-    waitedMillis = in.readVarint();
-    aftermathUntilMillis = in.readVarint();
-    slowUntilMillis = in.readVarint();
-    syncingMillis = in.readVarint();
     peakLagMillis = in.readVarint();
+    usualLagMillis = in.readVarint();
     sampledMillis = in.readVarint();
     doneInSample = in.readVarint();
     partsASecond = in.readVarint();
     bestParts = in.readVarint();
-    spare = in.readVarint();
-    firstStep = in.readVarint();
-    isIdle = in.readBoolean();
   }
 }

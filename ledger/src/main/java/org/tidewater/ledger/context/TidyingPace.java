@@ -61,6 +61,11 @@ public final class TidyingPace {
     return true;
   }
 
+  /** Allows one more step, in place of work that has ended. */
+  public void giveBack() {
+    nextStep--;
+  }
+
   public void write(ByteWriter out) {
     out.writeLong(nextStep);
   }

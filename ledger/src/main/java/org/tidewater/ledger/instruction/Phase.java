@@ -17,9 +17,9 @@ public enum Phase {
   NO_ROOM,
   /** It backs off after a failure, or makes way for a moment. */
   RESTING,
-  /** It fell due with others, and waits for its turn in their {@link Crowd}. */
+  /** Only 0.5.0 and earlier gave it, to one that fell due with others. It is as the next. */
   IN_CROWD,
-  /** Its route has a queue, and it waits in the {@link StartLine}. */
+  /** It waits for a place in its route's window. */
   IN_LINE,
   /** Its EXPECT is out, and it waits for its counterparty. */
   ASKING,

@@ -71,7 +71,7 @@ public interface WaitRow extends Fields {
     set(At.ASKS_LATE, asks);
   }
 
-  /** As {@code Places} codes it. */
+  /** As {@code StartLine.Standing} codes it. */
   default long place() {
     return get(At.PLACE);
   }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.Credentials;
-import org.tidewater.ledger.admission.Pacer;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
@@ -36,7 +35,6 @@ public record Intake(
     Book book,
     Footprint footprint,
     Allocator allocator,
-    Pacer pacer,
     InstructionViews views,
     Arrivals arrivals,
     Archive archive,
@@ -95,10 +93,6 @@ public record Intake(
     HashLock drawn = hashOfSecret(request);
     Optional<Result.Refused> refused = check(request, drawn, context.nowMillis());
     if (refused.isPresent()) {
-      if (refused.get().reason() == Refusal.OVERLOADED
-          && request.order() instanceof Order.Settle order) {
-        pacer.putOff(order);
-      }
       return refused.get();
     }
     Instruction state = carryOut(request, drawn);

@@ -152,7 +152,7 @@ public final class Arrivals {
     }
     row.fill(number, lastClient, request, book, scratch);
     Order.Settle order = (Order.Settle) request.order();
-    row.setRank(order.byName() != null && order.kind() == Kind.TRADE ? Ranks.of(order) : 0);
+    row.setRank(Ranks.of(order));
     days.begin(row, order);
     return row;
   }

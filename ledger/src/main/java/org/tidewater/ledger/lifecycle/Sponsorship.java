@@ -15,7 +15,6 @@ import org.tidewater.ledger.instruction.Driver;
 import org.tidewater.ledger.instruction.Dues;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.liquidity.Allocator;
-import org.tidewater.ledger.naming.Guesses;
 import org.tidewater.ledger.naming.Revocations;
 import org.tidewater.ledger.relay.Holder;
 import org.tidewater.protocol.message.Message;
@@ -32,7 +31,6 @@ public final class Sponsorship implements Sponsor<InstructionRow> {
   private final Readiness readiness;
   private final StartGate gate;
   private final Pacer pacer;
-  private final Guesses guesses;
   private final Revocations revocations;
   private final Driver driver;
 
@@ -44,7 +42,6 @@ public final class Sponsorship implements Sponsor<InstructionRow> {
       Readiness readiness,
       StartGate gate,
       Pacer pacer,
-      Guesses guesses,
       Revocations revocations,
       Driver driver,
       Parents parents,
@@ -56,7 +53,6 @@ public final class Sponsorship implements Sponsor<InstructionRow> {
     this.readiness = readiness;
     this.gate = gate;
     this.pacer = pacer;
-    this.guesses = guesses;
     this.revocations = revocations;
     this.driver = driver;
     this.attempts = new Attempts<>(context, parents, proofs, this);
@@ -78,7 +74,7 @@ public final class Sponsorship implements Sponsor<InstructionRow> {
 
   @Override
   public boolean mayBid(InstructionRow row) {
-    return allocator.mayBid(row) && (!row.isGuessing() || guesses.mayBid(row));
+    return allocator.mayBid(row);
   }
 
   @Override

@@ -106,7 +106,7 @@ public final class Lag {
 
   /** The part of the lag that less work would shorten. */
   public long queueMillis(Route route) {
-    return Math.max(0, millis(route) - syncs.lagMillis());
+    return Math.max(0, millis(route) - syncs.lagMillis(context.nowMillis()));
   }
 
   /** The lag that the last PONGs showed, however old they are. Empty until one has come. */

@@ -32,9 +32,10 @@ public final class SlowSyncs {
 
   public void note(long syncMillis, long nowMillis) {
     if (millis < JUMP_MILLIS) {
-      boolean jumps =
-          syncMillis >= millis + JUMP_MILLIS && nowMillis >= lastSlowMillis + QUICK_FOR_MILLIS;
-      jumpedMillis = jumps ? syncMillis : 0;
+      boolean wasQuick = nowMillis >= lastSlowMillis + QUICK_FOR_MILLIS;
+      if (wasQuick || syncMillis >= JUMP_MILLIS) {
+        jumpedMillis = wasQuick && syncMillis >= millis + JUMP_MILLIS ? syncMillis : 0;
+      }
     } else {
       lastSlowMillis = nowMillis;
       jumpedMillis = 2 * syncMillis > 3 * jumpedMillis ? 0 : jumpedMillis;
@@ -42,8 +43,11 @@ public final class SlowSyncs {
     millis = syncMillis;
   }
 
-  public long lagMillis() {
-    return jumpedMillis == 0 ? 0 : SYNCS_A_TRIP * Math.min(millis, MOST_MILLIS);
+  /** What slow syncs have left open takes some time to pass once they are quick again. */
+  long lagMillis(long nowMillis) {
+    boolean hasEnded = millis < JUMP_MILLIS && nowMillis < lastSlowMillis + QUICK_FOR_MILLIS;
+    long syncMillis = hasEnded || jumpedMillis == 0 ? jumpedMillis : millis;
+    return SYNCS_A_TRIP * Math.min(syncMillis, MOST_MILLIS);
   }
 
   Section section() {

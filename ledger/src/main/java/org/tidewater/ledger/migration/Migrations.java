@@ -27,9 +27,18 @@ public final class Migrations {
     // Steps from version 5, which 0.5.0 wrote, to version 6.
     new OldQuarantine(sections).migrate();
     dropCountOfFailedBids(sections);
+    startAdmissionAfresh(sections);
     OldCounterparties.migrate(sections, config, OldDateDoors.migrate(sections));
 
     return sections;
+  }
+
+  /** Each side's phase says whether it waits for a turn. What the routes carry is learnt again. */
+  private static void startAdmissionAfresh(StoredSections sections) {
+    if (sections.has("stranded")) {
+      List.of("stranded", "crowds", "standing-lags", "windows", "spells").forEach(sections::remove);
+      sections.put("admission", out -> out.writeBoolean(false));
+    }
   }
 
   private static void dropCountOfFailedBids(StoredSections sections) {

@@ -1,7 +1,6 @@
 package org.tidewater.ledger.naming;
 
 import org.tidewater.ledger.admission.Pacer;
-import org.tidewater.ledger.admission.RecentTime;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.link.Lag;
@@ -17,9 +16,6 @@ public final class Guesses {
   private static final long MARGINS = 20;
 
   private static final long LAGS_A_TRADE = 8;
-
-  /** A bid that comes back, and then an attempt by READY, on a deep route. */
-  private static final long LAGS_FOR_A_SECOND_TRY = 30;
 
   /** Between two guesses that end while there is a queue. Each second of calm halves it. */
   private static final long GAP_MILLIS = 1_000;
@@ -43,21 +39,15 @@ public final class Guesses {
     this.lag = lag;
   }
 
-  /** As things are now. Half of its time is left for notes, and in a queue what they will need. */
+  /** As things are now. Half of its time is left for notes, which in a queue go no sooner. */
   private long endMillis(InstructionRow row) {
     long sinceMillis = Math.max(row.instructedMillis(), pacer.begunMillis(row));
-    long leftMillis = expiryMillis(row) - sinceMillis;
-    long ampleMillis = leastMillis() + backlogMillis();
-    long lastsMillis = Math.min(ampleMillis, leftMillis / 2);
-    if (pacer.calmMillis() == 0) {
-      // But it has its chance first: its counterparty may be in line, and notes start it all again.
-      long chanceMillis = Math.max(atMostAStall(backlogMillis()), lastsMillis / 2);
-      lastsMillis = Math.max(chanceMillis, Math.min(lastsMillis, leftMillis - ampleMillis));
-    } else if (pacer.isBusy()) {
-      // The line may be at the counterparty alone, and show only in how long other guesses take.
-      lastsMillis = Math.max(lastsMillis, atMostAStall(backlogMillis()));
-    }
-    return sinceMillis + lastsMillis;
+    long halfMillis = (expiryMillis(row) - sinceMillis) / 2;
+    long lastsMillis =
+        pacer.calmMillis() == 0 ? halfMillis : Math.min(leastMillis() + backlogMillis(), halfMillis);
+    // The line may be at the counterparty alone, and notes would start it all again.
+    boolean mayQueue = pacer.isBusy() || pacer.calmMillis() == 0;
+    return sinceMillis + Math.max(lastsMillis, mayQueue ? atMostAStall(backlogMillis()) : 0);
   }
 
   private long backlogMillis() {
@@ -76,7 +66,7 @@ public final class Guesses {
     long leftMillis = expiryMillis(row) - nowMillis;
     long spareMillis = leftMillis - notesMillis(row);
     long waitMillis = Math.max(0, endMillis(row) - nowMillis);
-    if (waitMillis == 0 && (spareMillis < 0 || !takeTurnToEnd())) {
+    if (waitMillis == 0 && (spareMillis < 0 || pacer.isMarginal(row) || !takeTurnToEnd())) {
       waitMillis =
           Math.max(context.ladder().hopMillis(), (spareMillis < 0 ? leftMillis : spareMillis) / 4);
     }
@@ -99,10 +89,7 @@ public final class Guesses {
     }
     // Only a bid fails with no counterparty, so after any other failure the guess is right.
     boolean isRight = row.failures() > (row.hasBid() ? 1 : 0);
-    // Where many wait, most old guesses are right too, and ending them does more harm than good.
-    long millis =
-        pacer.isOverloaded() ? leastMillis() + 2 * backlogMillis() : 3 * backlogMillis() / 2;
-    return atMostAStall(isRight ? Long.MAX_VALUE : millis);
+    return atMostAStall(isRight ? Long.MAX_VALUE : 3 * backlogMillis() / 2);
   }
 
   /** A queue leaves a crowd of old guesses, whose notes together would bring it straight back. */
@@ -117,23 +104,6 @@ public final class Guesses {
 
   private long expiryMillis(InstructionRow row) {
     return context.headroom().expiryMillis(row.scope(), row.deadline());
-  }
-
-  /**
-   * In a queue the two sides arrive far apart, and a bid that fails costs about three times the
-   * messages that one saves. Banks see which purchases bid, so this goes by the lag above, which
-   * all funds see alike, and not by how this ledger's own bids have fared.
-   */
-  public boolean mayBid(InstructionRow row) {
-    return lag.queueMillis(Route.TRADE) < context.ladder().hopMillis() && !isReadySafer(row);
-  }
-
-  /** Where there is time for only one attempt. But READY's is twice as long, and may not fit. */
-  private boolean isReadySafer(InstructionRow row) {
-    return pacer.calmMillis() == 0
-        && LAGS_FOR_A_SECOND_TRY * lag.millis(Route.TRADE)
-            >= expiryMillis(row) - context.nowMillis()
-        && LAGS_A_TRADE * lag.syncs().lagMillis() < context.ladder().longestAttemptMillis();
   }
 
   public void settled(InstructionRow row) {

@@ -31,6 +31,7 @@ import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.InstructionRow.Course;
 import org.tidewater.ledger.instruction.InstructionTable;
 import org.tidewater.ledger.instruction.InstructionTimers;
+import org.tidewater.ledger.link.Route;
 import org.tidewater.ledger.matching.Matching;
 import org.tidewater.ledger.matching.Principals;
 import org.tidewater.ledger.oversight.Oversight;
@@ -262,7 +263,7 @@ public final class Naming implements Principals {
       row.guessUntil(isOver ? 0 : guesses.reviewMillis(row));
       if (context.nowMillis() < row.guessEndMillis()
           && !row.holdsSecret()
-          && !pacer.isOverloaded()) {
+          && !pacer.isMarginal(row) && !pacer.hasLine(Route.TRADE)) {
         matching.hintIfPressed(row.slot());
       }
     }

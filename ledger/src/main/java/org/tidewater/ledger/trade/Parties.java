@@ -154,8 +154,8 @@ public final class Parties {
     readiness = new Readiness(context, lag, allocator);
     Pacer pacer =
         new Pacer(
-            context, table, lag, (order, nowMillis) -> naming().noteWaitMillis(order, nowMillis));
-    gate = new StartGate(context, table, relays, lag, pacer, driver);
+            context, table, lag, tree -> relays.apply(tree).isParentCongested(), (order, nowMillis) -> naming().noteWaitMillis(order, nowMillis));
+    gate = new StartGate(context, table, relays, pacer, driver);
     Days days = new Days(context, book, journal, timers, slot -> naming().matching().isBound(slot));
     wakeups = new Wakeups(context, table, timers, days, sweeps);
     heardDates = new HeardDates(context, table);
@@ -196,7 +196,6 @@ public final class Parties {
             readiness,
             gate,
             pacer,
-            guesses,
             revocations,
             driver,
             parents,
@@ -274,7 +273,6 @@ public final class Parties {
             book,
             footprint,
             allocator,
-            pacer,
             views,
             arrivals,
             archive,

@@ -43,7 +43,6 @@ public final class OverloadFilter {
   private static final Result PUT_OFF = new Result.Refused(Refusal.OVERLOADED, Field.NONE);
 
   private final Group group;
-  private final LastRetries lastRetries = new LastRetries();
 
   /** The books know nothing of these, so by the books alone each batch would get the same room. */
   private int tradesAhead;
@@ -57,19 +56,17 @@ public final class OverloadFilter {
   /** Logs the other requests, and gives {@code done} every result in order. */
   public void submit(
       long wallMillis,
-      long queuedMillis,
       List<? extends Command.Request> requests,
       BooleanSupplier awaited,
       Consumer<Answer<List<Result>>> done) {
-    Pacer.Ahead ahead = new Pacer.Ahead(tradesAhead, queuedMillis, hostWait.millis(tradesAhead));
+    Pacer.Ahead ahead =
+        new Pacer.Ahead(
+            tradesAhead, hostWait.millis(tradesAhead));
     split(
-        screen(requests, wallMillis, ahead),
+        group.books().wouldPutOff(requests, wallMillis, ahead),
         requests,
         request -> refusalOrRepeat(request, wallMillis),
-        answer -> {
-          remember(requests, answer, wallMillis);
-          done.accept(answer);
-        },
+        done,
         group::catchUp,
         (rest, answered) -> {
           int trades =
@@ -94,43 +91,6 @@ public final class OverloadFilter {
   private static boolean timesTheHost(Answer<List<Result>> answer) {
     return !(answer instanceof Answer.Failed<List<Result>>(Failure why))
         || why == Failure.OVERLOADED;
-  }
-
-  private BitSet screen(
-      List<? extends Command.Request> requests, long wallMillis, Pacer.Ahead ahead) {
-    LedgerReader books = group.books();
-    BitSet putOff = books.wouldPutOff(requests, wallMillis, ahead);
-    for (int place = 0; place < requests.size() && !lastRetries.isEmpty(wallMillis); place++) {
-      Command.Instruct trade = pacedTrade(requests.get(place), wallMillis);
-      if (trade != null
-          && lastRetries.includes(trade, books.config().ladder(), wallMillis)
-          && books.lookUpBriefly(trade.client(), trade.reference()) == null) {
-        putOff.set(place);
-      }
-    }
-    return putOff;
-  }
-
-  private void remember(
-      List<? extends Command.Request> requests, Answer<List<Result>> answer, long wallMillis) {
-    for (int place = 0; place < requests.size(); place++) {
-      boolean wasPutOff =
-          switch (answer) {
-            case Answer.Ok<List<Result>>(List<Result> results) ->
-                PUT_OFF.equals(results.get(place));
-            case Answer.Failed<List<Result>>(Failure why) -> why == Failure.OVERLOADED;
-          };
-      Command.Instruct trade = wasPutOff ? pacedTrade(requests.get(place), wallMillis) : null;
-      if (trade != null) {
-        lastRetries.putOff(trade, group.books().config().ladder(), wallMillis);
-      }
-    }
-  }
-
-  private Command.@Nullable Instruct pacedTrade(Command.Request request, long wallMillis) {
-    return group.books().paces(request, wallMillis)
-        ? (Command.Instruct) Access.unsigned(request)
-        : null;
   }
 
   private Result refusalOrRepeat(Command.Request request, long wallMillis) {

@@ -67,6 +67,11 @@ public final class WorkBudget {
     return new Share(wake);
   }
 
+  /** Counts the host's work outside its turns. */
+  public void worked(long millis) {
+    sampleMillis += millis;
+  }
+
   /** Lets in the batches that there is now room for. */
   public void endTurn(long workedMillis, long nowMillis) {
     sampleMillis += workedMillis;

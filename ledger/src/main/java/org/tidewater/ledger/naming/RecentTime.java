@@ -1,10 +1,10 @@
-package org.tidewater.ledger.admission;
+package org.tidewater.ledger.naming;
 
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /** How long something has lately taken: a mean of the last sixteen times, or two seconds. */
-public final class RecentTime {
+final class RecentTime {
   private static final long SMOOTHING = 16;
 
   /** So a light ledger forgets an outage as soon as a busy one. */
@@ -15,7 +15,7 @@ public final class RecentTime {
   private long scaledMillis;
   private long notedMillis;
 
-  public void note(long tookMillis, long nowMillis) {
+  void note(long tookMillis, long nowMillis) {
     long before = scaledMillis(nowMillis);
     long usual = before / SMOOTHING;
     long weight =
@@ -26,7 +26,7 @@ public final class RecentTime {
     notedMillis = nowMillis;
   }
 
-  public long millis(long nowMillis) {
+  long millis(long nowMillis) {
     return scaledMillis(nowMillis) / SMOOTHING;
   }
 
@@ -34,11 +34,11 @@ public final class RecentTime {
     return nowMillis < notedMillis + KEPT_MILLIS ? scaledMillis : 0;
   }
 
-  public void write(ByteWriter out) {
+  void write(ByteWriter out) {
     out.writeLong(scaledMillis).writeLong(notedMillis);
   }
 
-  public void restore(ByteReader in) {
+  void restore(ByteReader in) {
     scaledMillis = in.readLong();
     notedMillis = in.readLong();
   }
