@@ -15,6 +15,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Pacing by lag](pacing-by-lag.md) | Can one mechanism replace the five controls on overload? |
 | [Windows, not rates](pacing-by-window.md) | Why did a short stall cost a minute, and how is a crowd started? |
 | [Cold starts](cold-starts.md) | What does a process need before it can carry half of its capacity? |
+| [Where the time goes](where-the-time-goes.md) | What holds the full network, and how far is that from the hardware's limit? |
 | [One line](one-line.md) | How do two ledgers refuse the same trades by name, with no word between them? |
 | [The wait while uncovered](uncovered-wait.md) | Can a bookmark take the place of an uncovered ledger's tags? |
 | [A pact of two](pact.md) | How can a replica restart beside a dead peer, if its disk may be old? |
@@ -23,11 +24,14 @@ was first written down there, from a run on that code or on code shortly before 
 | [Unmatched sales](unmatched-sales.md) | How are sales that nobody answers kept from stopping other people's trades? |
 | [Liquidity lockup](liquidity-lockup.md) | When is a balance locked, and who gets it when there is too little? |
 | [The timing leak](timing-leak.md) | How long must a funded trade pause, so that it does not point to its credit? |
+| [Pauses and desks](pauses-and-desks.md) | Which credentials must make a trade pause when the whole ledger was short? |
+| [Reallocation](reallocation.md) | How can a party change its own accounts on a matched trade? |
 | [Priority](priority.md) | How are funds kept for a higher priority through a pause, a refund or a back-off? |
 | [Reservations](reservations.md) | How are funds kept for those who wait, within bounded memory and work? |
 | [Gridlock](gridlock.md) | Can a ring of trades with no spare cash settle? No design that we tried keeps the promises. |
 | [Secrets and links](secrets-and-links.md) | How are secrets derived, and what must links carry, for matching, rebuilds and rolling upgrades? |
 | [Rebuilding](rebuilding.md) | How can a ledger that has forgotten its last work learn it from its neighbours? |
+| [Rebuilding in step](rebuilding-in-step.md) | How does a hub or a root take millions of lost settlements within its usual heap? |
 | [Wide disasters](wide-disasters.md) | How do both ends of a link compare their balances, and what did losing any set of ledgers show? |
 | [Lost matches](lost-matches.md) | How does a rebuilt ledger know which instructions were matched? |
 | [Epochs](epochs.md) | What may a request from before a loss still do? |
@@ -83,6 +87,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Lost uplinks](lost-uplinks.md) | What if a leader reaches its own group but not a neighbour? |
 | [Processes and connections](processes-and-connections.md) | Who does a certificate speak for, and how are 2,001 replicas packed? |
 | [Separate machines](separate-machines.md) | What does a process cost, which host, compiler and heap does it get, how do several machines drive one run, and what sets the ceiling? |
+| [Placing for a lost site](placement.md) | Where do replicas and keepers go, so that either near site can be lost? |
 | [Three sites, by name](three-sites.md) | What the full network holds on separate machines, and what losing a site costs |
 | [Membership](membership.md) | How do children join, machines move and keys change, with nobody in charge? |
 | [Overlapping the sync](overlapping-the-sync.md) | Which frames may leave before the sync, and how is the collector sized? |

@@ -31,6 +31,7 @@ import org.tidewater.cli.client.NewProfileCommand;
 import org.tidewater.cli.client.OpenCommand;
 import org.tidewater.cli.client.PendingCommand;
 import org.tidewater.cli.client.PrioritiseCommand;
+import org.tidewater.cli.client.ReallocateCommand;
 import org.tidewater.cli.client.RedeemCommand;
 import org.tidewater.cli.client.ReleaseCommand;
 import org.tidewater.cli.client.SendCommand;
@@ -38,6 +39,7 @@ import org.tidewater.cli.client.StatementCommand;
 import org.tidewater.cli.client.TransferCommand;
 import org.tidewater.cli.client.UnmatchedCommand;
 import org.tidewater.cli.client.WhoAmICommand;
+import org.tidewater.cli.corporate.CorporateActionCommand;
 import org.tidewater.cli.demo.DemoCommand;
 import org.tidewater.cli.membership.AdmitCommand;
 import org.tidewater.cli.membership.CertificateCommand;
@@ -61,6 +63,7 @@ import org.tidewater.cli.operate.ExcuseCommand;
 import org.tidewater.cli.operate.HandOverCommand;
 import org.tidewater.cli.operate.LimitsCommand;
 import org.tidewater.cli.operate.NextStepCommand;
+import org.tidewater.cli.operate.PartialsCommand;
 import org.tidewater.cli.operate.PauseCommand;
 import org.tidewater.cli.operate.RebuildCommand;
 import org.tidewater.cli.operate.RequireTotalsCommand;
@@ -123,6 +126,7 @@ final class Commands {
                   ChangesCommand.class,
                   HoldCommand.class,
                   ReleaseCommand.class,
+                  ReallocateCommand.class,
                   PrioritiseCommand.class,
                   CancelCommand.class,
                   SendCommand.class,
@@ -139,6 +143,7 @@ final class Commands {
                   CalendarCommand.class,
                   InstrumentsCommand.class,
                   TolerancesCommand.class)),
+          new Group("Pay dividends and coupons", List.of(CorporateActionCommand.class)),
           new Group(
               "Read the books",
               List.of(
@@ -157,6 +162,7 @@ final class Commands {
                   ConditionCommand.class,
                   LimitsCommand.class,
                   PauseCommand.class,
+                  PartialsCommand.class,
                   HandOverCommand.class,
                   RestartCommand.class,
                   SuspendCommand.class,

@@ -34,13 +34,16 @@ import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.context.Closures;
 import org.tidewater.ledger.context.Levels;
 import org.tidewater.ledger.context.TotalsRule;
+import org.tidewater.ledger.corporate.ActionReader;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.liquidity.PausePolicies;
+import org.tidewater.ledger.liquidity.Pauses;
 import org.tidewater.ledger.listing.LockLister;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.oversight.Proposals;
 import org.tidewater.ledger.pair.Counterparties;
+import org.tidewater.ledger.partial.PartialPolicies;
 import org.tidewater.ledger.posting.AccountHistory;
 import org.tidewater.ledger.posting.LostSpans;
 import org.tidewater.ledger.posting.Postings;
@@ -70,6 +73,7 @@ import org.tidewater.ledger.view.OpenInstructions;
 import org.tidewater.ledger.view.Scan;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Vouchers;
 
 /**
  * One ledger's whole state. The same commands at the same logged times give the same state, byte
@@ -110,6 +114,11 @@ public final class Ledger implements StateMachine {
   @Override
   public Scales scales() {
     return new Scales(parts);
+  }
+
+  @Override
+  public Preparation preparation() {
+    return new Preparation(parts);
   }
 
   @Override
@@ -273,6 +282,7 @@ public final class Ledger implements StateMachine {
   @Override
   public @Nullable LedgerName syncTarget(Tree tree, @Nullable LedgerName asker) {
     LedgerName target = parts.trees.syncTarget(tree, asker);
+    target = target != null || asker != null ? target : parts.actions.syncTarget(tree);
     return target != null ? target : parts.rebuild.doubtedParent(tree, asker);
   }
 
@@ -303,8 +313,7 @@ public final class Ledger implements StateMachine {
   }
 
   private Function<Balances, Balances> marking(BalanceQuery query) {
-    boolean isInDoubt =
-        query.evenInDoubt() && parts.rebuild.whyUnreadable(query.account(), query::covers) != null;
+    boolean isInDoubt = query.evenInDoubt() && whyInDoubt(query) != null;
     return found ->
         isInDoubt && found instanceof Balances.Page page ? new Balances.InDoubt(page) : found;
   }
@@ -314,7 +323,21 @@ public final class Ledger implements StateMachine {
     if (parts.context.isFrozen()) {
       return Refusal.FROZEN;
     }
-    return query.evenInDoubt() ? null : parts.rebuild.whyUnreadable(query.account(), query::covers);
+    return query.evenInDoubt() ? null : whyInDoubt(query);
+  }
+
+  private @Nullable Refusal whyInDoubt(BalanceQuery query) {
+    Refusal refusal = parts.rebuild.whyUnreadable(query.account(), query::covers);
+    boolean isOfVouchers = query.asset() != null && Vouchers.isOne(query.asset());
+    return (refusal == null || isOfVouchers)
+            && parts.actions.mayLackVouchers(query.account(), query::covers)
+        ? Refusal.PROCEEDS_TO_COME
+        : refusal;
+  }
+
+  @Override
+  public ActionReader corporateActions() {
+    return parts.actions.reader();
   }
 
   private BalanceSheet.Positions positions(ToLongFunction<LedgerName> sentToChild) {
@@ -374,6 +397,16 @@ public final class Ledger implements StateMachine {
   }
 
   @Override
+  public Pauses.WhenAllShort pausesWhenAllShort(@Nullable AccountPath account) {
+    return parts.parties.allocator().pauses().whenAllShort(account);
+  }
+
+  @Override
+  public PartialPolicies partialPolicies() {
+    return parts.parties.partialPolicies();
+  }
+
+  @Override
   public Directory directory() {
     return parts.counterparties.directory();
   }
@@ -406,11 +439,13 @@ public final class Ledger implements StateMachine {
       return explain(client, brief, viewer);
     }
     Instruction whole = parts.reception.lookUp(client, brief.reference(), Abridgement.NONE);
-    if (whole != null && Objects.equals(whole.hash(), brief.hash())) {
+    if (whole == null || !viewer.covers(whole.order())) {
+      return null;
+    } else if (Objects.equals(whole.hash(), brief.hash())) {
       return explain(client, brief.withOrder(whole.order()), viewer);
     }
     // One by name changes its hash as it is matched or amended.
-    return whole != null && brief.match() != null && !brief.status().isFinal()
+    return brief.match() != null && !brief.status().isFinal()
         ? explain(client, whole, viewer)
         : null;
   }
@@ -535,6 +570,7 @@ public final class Ledger implements StateMachine {
     Map<Alarm, Long> alarms = parts.context.alarms();
     alarms.putAll(parts.recovery.standingAlarms());
     alarms.putAll(parts.rebuild.standingAlarms());
+    alarms.putAll(parts.actions.standingAlarms());
     return new Health(
         parts.book.size(),
         parts.parties.size(),

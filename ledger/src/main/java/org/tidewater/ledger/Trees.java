@@ -57,6 +57,7 @@ final class Trees implements Recovery.Children {
   // The same, for every message's path.
   private final @Nullable Relay securities;
   private final @Nullable Relay cash;
+  private final @Nullable Link otherRoot;
   private Venue[] everyVenue;
 
   /** Most institutions seldom trade inside, so their venues' timers are run only after that. */
@@ -96,6 +97,7 @@ final class Trees implements Recovery.Children {
     }
     securities = relays.get(Tree.SECURITIES);
     cash = relays.get(Tree.CASH);
+    otherRoot = config.otherRoot() == null ? null : links.get(config.otherRoot());
     everyVenue = venues.values().toArray(Venue[]::new);
     venuesAwake = config.role().isRoot();
   }
@@ -129,6 +131,11 @@ final class Trees implements Recovery.Children {
     return requireNonNull(find(tree), "not in that tree");
   }
 
+  /** The links to the children in the securities tree. */
+  List<Link> holdersOfSecurities() {
+    return securities == null ? List.of() : securities.childLinks();
+  }
+
   void addChild(Tree tree, Link child) {
     relay(tree).addChild(child);
     if (tree == Tree.SECURITIES) {
@@ -160,7 +167,10 @@ final class Trees implements Recovery.Children {
 
   /** Any other message. Null stands for a message that could not be read. */
   void receive(Link sender, @Nullable Message message) {
-    LedgerConfig config = context.config();
+    if (sender.equals(otherRoot) && message instanceof Message.Across across) {
+      everyVenue[0].fromOtherVenue(across); // A root has only one.
+      return;
+    }
     switch (message) {
       case Message.Allowance allowance when find(allowance.tree()) != null ->
           relay(allowance.tree()).fromParent(sender, allowance);
@@ -171,9 +181,6 @@ final class Trees implements Recovery.Children {
       }
       case Message.Mail mail -> mailbox.receive(sender, mail);
       case Message.Probe probe -> lag.receive(sender, probe);
-      case Message.Across across when sender.neighbour().equals(config.otherRoot()) ->
-          venue(config.role() == Role.DEPOSITORY ? Tree.SECURITIES : Tree.CASH)
-              .fromOtherVenue(across);
       case null, default -> context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
     }
   }
@@ -330,13 +337,14 @@ final class Trees implements Recovery.Children {
                 tag(tree, "relay"),
                 () -> relay.freeze(numbers.get()),
                 in -> relay.restore(in, owners))));
+    relays.forEach((tree, relay) -> sections.add(relay.marks(tag(tree, "marks"))));
     venues.forEach((tree, venue) ->
         sections.add(
             new Section(
                 tag(tree, "venue"),
                 () -> venue.freeze(relay(tree).records().freeze()),
                 in -> wake(tree).restore(in))));
-    relays.forEach((tree, relay) -> sections.add(relay.marks(tag(tree, "marks"))));
+
     relays.forEach((tree, relay) -> sections.add(relay.owedRefusals(tag(tree, "refusals"))));
     venues.values().forEach(venue -> sections.addAll(venue.marks()));
     return sections;

@@ -168,6 +168,7 @@ final class CsvInstructions {
     return (row, _) -> {
       runOns.observe(row);
       numbers.observe(layout.text(row, Column.QUANTITY));
+      numbers.observe(layout.text(row, Column.LEAST_PART));
       numbers.observe(layout.text(row, Column.AMOUNT));
       numbers.observe(layout.text(row, Column.ACCRUED_INTEREST));
       observeTime(layout.text(row, Column.DEADLINE));
@@ -245,7 +246,7 @@ final class CsvInstructions {
   private static String meant(Column column, String cell, boolean isOfWorksheet) {
     if (column == Column.COMMON_ID) {
       return CommonIds.fromCell(cell);
-    } else if (column == Column.AMENDMENT && cell.equals("0")) {
+    } else if ((column == Column.AMENDMENT || column == Column.REALLOCATION) && cell.equals("0")) {
       return ""; // The first version, which is all that one by ticket has.
     }
     return isOfWorksheet ? Cells.unguarded(cell) : cell;
@@ -263,7 +264,7 @@ final class CsvInstructions {
       case SIDE -> word -> Words.side(word).name();
       case ISIN, CURRENCY, SECURITIES_ACCOUNT, CASH_ACCOUNT, TICKET, ALLEGEMENT ->
           UnaryOperator.identity();
-      case QUANTITY ->
+      case QUANTITY, LEAST_PART ->
           text -> reader.plain(text, decimalsOf(layout.text(row, Column.ISIN), text), separator);
       case AMOUNT, ACCRUED_INTEREST ->
           text -> reader.plain(text, scale(layout.text(row, Column.CURRENCY)), separator);
@@ -277,8 +278,8 @@ final class CsvInstructions {
                   rules);
       case PARTY, COUNTERPARTY -> Words::name;
       case PRIORITY, INTERNAL -> Words::digit;
-      case AMENDMENT -> Words::count;
-      case HOLD, BY_NAME, BLOCK -> Words::flag;
+      case AMENDMENT, REALLOCATION -> Words::count;
+      case HOLD, WHOLE, BY_NAME, BLOCK -> Words::flag;
     };
   }
 

@@ -84,7 +84,7 @@ public final class Semt017 {
     } else {
       share.writeIds(out);
     }
-    out.put("TxDtls/TxActvty/Cd", "SETT");
+    out.put("TxDtls/TxActvty/Cd", movement.kind().equals("income") ? "CORP" : "SETT");
     String type = share == null ? typeOf(movement) : share.description().transactionType();
     out.put("TxDtls/SttlmTxOrCorpActnEvtTp/SctiesTxTp/Cd", type);
     out.put("TxDtls/SctiesMvmntTp", booking.isDebit() ? "DELI" : "RECE");
@@ -98,6 +98,7 @@ public final class Semt017 {
     if (share != null) {
       share.writeParties(out, "TxDtls/");
     }
+    out.put("TxDtls/TxAddtlDtls", booking.instalment(market).map(Instalment::text).orElse(null));
   }
 
   private static @Nullable String typeOf(Statement.Movement movement) {

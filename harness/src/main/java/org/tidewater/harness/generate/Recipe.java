@@ -21,6 +21,7 @@ public enum Recipe {
   MEDIUM_DATED(10_000, 20, "full-dated on 30 ledgers"),
   MEDIUM_TIGHT(5_000, 60, "full-tight on 30 ledgers"),
   EIGHTH(8_000, 60, "86 ledgers, each as busy as one of full at eight times the rate"),
+  LARGEST(10_000, 30, "12 ledgers, where one institution has a side of every trade"),
   FULL(5_000, 60, "667 ledgers, 2 million sub-accounts, 5,000 instruments"),
   FULL_SPIKES(5_000, 60, "full, with one second in ten at twice the rate"),
   FULL_RAMP(5_000, 60, "full-spikes, climbing to a closing burst"),
@@ -44,6 +45,7 @@ public enum Recipe {
   THIN_MARKET(200, 20, "random trades among accounts that are often short"),
   OVERSOLD(200, 20, "one account sells far more than it buys"),
   DECLINED(200, 20, "a buyer is short just as its seller locks, so the attempt is retried"),
+  THIN_CASH(950, 20, "uneven trades through dealers, with little more cash than each needs net"),
   GRIDLOCK(200, 20, "rings in which each party waits for the next one's cash");
 
   private final int rate;
@@ -102,6 +104,9 @@ public enum Recipe {
       case MEDIUM_TIGHT -> new Rush(medium(on, random), random).tightCash(load);
       case EIGHTH ->
           steady(new Market(on.apply(Networks.eighth(random)), 250_000, 5_000, random), load);
+      case LARGEST ->
+          new Market(on.apply(Networks.star(random)), 400_000, 5_000, random)
+              .trade(load, Arrivals.STEADY, Focus.EVERY_TRADE);
       case FULL -> steady(full(on, random), load);
       case FULL_SPIKES -> full(on, random).trade(load, Arrivals.SPIKES, Focus.NONE);
       case FULL_RAMP -> full(on, random).trade(load, Arrivals.RAMP, Focus.NONE);
@@ -123,6 +128,7 @@ public enum Recipe {
       case STARVATION -> new Scarcity(load, random).starvation();
       case TRICKLE -> new Scarcity(load, random).tidyingPace();
       case THIN_MARKET -> new Scarcity(load, random).thinMarket();
+      case THIN_CASH -> new ThinCash(load, random).generate();
       case OVERSOLD -> new Scarcity(load, random).oversold();
       case DECLINED -> new Scarcity(load, random).declined();
       case GRIDLOCK -> new Scarcity(load, random).gridlock();

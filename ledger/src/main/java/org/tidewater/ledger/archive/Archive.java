@@ -19,6 +19,7 @@ import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Foresight;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
@@ -188,6 +189,22 @@ public final class Archive {
     long sum = indexes.touchToFind(digests);
     digests.clear();
     return sum;
+  }
+
+  /** The same, for keys that its {@link Screens} lack. */
+  public long touchScreened(Digests digests) {
+    long sum = indexes.touchNewest(digests);
+    digests.clear();
+    return sum;
+  }
+
+  public Screens screens() {
+    return indexes.screens();
+  }
+
+  /** It is about to be asked after this instruction's reference and hash. */
+  public void expect(Foresight ahead) {
+    indexes.expect(ahead);
   }
 
   /** The same, for adding them. */

@@ -85,6 +85,10 @@ public final class CommandCodec {
         change.subtree().write(out.writeByte(27));
         change.revision().write(out.writeNullable(change.policy(), (one, to) -> to.writeEnum(one)));
       }
+      case Command.SetPartials change -> {
+        change.subtree().write(out.writeByte(91));
+        change.revision().write(out.writeNullable(change.isOn(), (on, to) -> to.writeBoolean(on)));
+      }
       case Command.Shipped(long tag, long first, long end) ->
           out.writeByte(28).writeLong(tag).writeLong(first).writeLong(end);
       case Command.Amended(var instructions, boolean isLast) ->
@@ -113,6 +117,7 @@ public final class CommandCodec {
       case Command.SealKey drawn -> drawn.key().write(out.writeByte(61));
       case Rebuilding step -> step.write(out.writeByte(62));
       case Clearing word -> word.write(out.writeByte(63));
+      case CorporateAction word -> word.write(out.writeByte(110));
       case Command.Excused excused -> excused.child().write(out.writeByte(34));
       case Command.Restored restored when restored.wallMillis() == 0 ->
           out.writeByte(31).writeList(restored.forgotten(), Newcomer::write);
@@ -219,6 +224,9 @@ public final class CommandCodec {
               Subtree.read(in),
               in.readNullable(from -> from.readEnum(PausePolicy.values())),
               Revision.read(in));
+      case 91 ->
+          new Command.SetPartials(
+              Subtree.read(in), in.readNullable(ByteReader::readBoolean), Revision.read(in));
       case 30, 38 ->
           new Command.Restrict(
               in.readNullable(LedgerName::read), in.readBoolean(), Revision.read(in), tag == 38);
@@ -233,6 +241,7 @@ public final class CommandCodec {
       case 61 -> new Command.SealKey(Secret.read(in));
       case 62 -> Rebuilding.read(in);
       case 63 -> Clearing.read(in);
+      case 110 -> CorporateAction.read(in);
       case 34 -> new Command.Excused(LedgerName.read(in));
       case 33 -> new Command.Unheard(LedgerName.read(in));
       default -> throw new MalformedException("no such command: " + tag);

@@ -30,6 +30,11 @@ public sealed interface Order {
     return 0;
   }
 
+  /** As {@link Reallocation#number}. */
+  default int reallocation() {
+    return 0;
+  }
+
   /** Whether a later order under the same reference asks for what this one did. */
   default boolean isRepeatedBy(Order later) {
     return simplified().equals(later.simplified());
@@ -92,8 +97,10 @@ public sealed interface Order {
         throw new IllegalArgumentException("accrued interest is a part of a trade's amount");
       }
       if (remarks.pool() != null
-          && (securities == null || (names.byName() != null && names.byName().amendment() > 0))) {
-        throw new IllegalArgumentException("a pool's part has securities, and is no amendment");
+          && (securities == null
+              || remarks.reallocation().number() > 0
+              || (names.byName() != null && names.byName().amendment() > 0))) {
+        throw new IllegalArgumentException("a pool's part has securities, and replaces nothing");
       }
       checkPriority(priority);
       boolean isBare = names.equals(PartyNames.NONE) && (ticket == null || ticket.level() == 0);
@@ -177,8 +184,17 @@ public sealed interface Order {
       return with(copy -> copy.remarks = other);
     }
 
-    /** As an amendment of that order, whose description stands unless this has its own. */
+    /** As an amendment of that order, whose description and refusal of parts stand by default. */
     public Settle amending(Settle earlier) {
+      boolean staysWhole =
+          earlier.remarks.partRule().isWhole() && remarks.partRule().equals(PartRule.USUAL);
+      Settle described = describedAs(earlier);
+      return staysWhole
+          ? described.remarked(described.remarks.splitting(new PartRule(null, true)))
+          : described;
+    }
+
+    private Settle describedAs(Settle earlier) {
       boolean hasSameShares =
           Objects.equals(securities, earlier.securities) && Objects.equals(cash, earlier.cash);
       return remarks.description().isEmpty()
@@ -324,6 +340,15 @@ public sealed interface Order {
       return Math.ceilDiv(allocations, ALLOCATIONS_PER_WEIGHT);
     }
 
+    /** As {@link PartRule#leastPart}, or 0 if its terms allow no part, whatever its accounts. */
+    public long leastPart() {
+      if (byName() == null || securities == null || cash == null) {
+        return 0;
+      }
+      long least = remarks.partRule().leastPart(securities.leg(), cash.leg());
+      return least < securities.units() ? least : 0;
+    }
+
     /** Null if it goes by ticket. */
     public @Nullable ByName byName() {
       return names.byName();
@@ -340,6 +365,11 @@ public sealed interface Order {
     public int amendment() {
       ByName byName = byName();
       return byName == null ? 0 : byName.amendment();
+    }
+
+    @Override
+    public int reallocation() {
+      return remarks.reallocation().number();
     }
 
     public Kind kind() {

@@ -63,11 +63,17 @@ public final class Sweeps {
     }
   }
 
+  /** Only starts the load of a row's links. */
+  public long touch(int slot) {
+    return links[2 * slot];
+  }
+
   int oldest() {
     return oldest;
   }
 
-  int after(int slot) {
+  /** The next younger, or {@link Rows#NONE}. */
+  public int after(int slot) {
     return links[2 * slot + 1];
   }
 
@@ -89,11 +95,12 @@ public final class Sweeps {
         : Timers.NEVER;
   }
 
-  /** It must follow the section of their table. */
+  /** It must follow the section of their table. Earlier releases stored fewer. */
   public Section section(String tag) {
     return Section.flat(
         tag,
         out -> sweeps.forEach(sweep -> sweep.write(out)),
-        in -> sweeps.forEach(sweep -> sweep.restore(in)));
+        in ->
+            sweeps.stream().takeWhile(_ -> in.remaining() > 0).forEach(sweep -> sweep.restore(in)));
   }
 }

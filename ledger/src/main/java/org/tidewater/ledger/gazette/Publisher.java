@@ -18,6 +18,7 @@ import org.tidewater.ledger.rulebook.Instrument;
 import org.tidewater.ledger.rulebook.InstrumentList;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Vouchers;
 
 /** Judges what the depository's operator asks to publish. */
 public record Publisher(Context context, Book book, Gazette gazette) {
@@ -48,7 +49,9 @@ public record Publisher(Context context, Book book, Gazette gazette) {
     Map<Long, Instrument> news = listed.isWhole() ? new TreeMap<>() : inIssue();
     for (Instrument one : asked) {
       Instrument known = news.getOrDefault(one.asset().stem(), listed.find(one.asset()));
-      if (known != null
+      if (Vouchers.isOne(one.asset())) {
+        return new Result.Refused(Refusal.VOUCHER, Field.ISIN);
+      } else if (known != null
           ? !known.asset().equals(one.asset())
           : hasOtherDecimals(book, one.asset())) {
         return new Result.Refused(Refusal.INSTRUMENT_CONFLICT, Field.DECIMALS);
@@ -84,7 +87,7 @@ public record Publisher(Context context, Book book, Gazette gazette) {
   private Map<Long, Instrument> inIssue() {
     Map<Long, Instrument> found = new TreeMap<>();
     book.forEachLockedTotal((asset, _) -> {
-      if (asset.tree() == Tree.SECURITIES) {
+      if (asset.tree() == Tree.SECURITIES && !Vouchers.isOne(asset)) {
         found.put(asset.stem(), new Instrument(asset, false));
       }
     });

@@ -21,6 +21,7 @@ import org.tidewater.ledger.liquidity.Claim;
 import org.tidewater.ledger.liquidity.Patience;
 import org.tidewater.ledger.naming.Naming;
 import org.tidewater.ledger.naming.Revocations;
+import org.tidewater.ledger.partial.Partials;
 import org.tidewater.ledger.table.Timers;
 
 /** What an instruction does in each {@link Phase}. */
@@ -37,16 +38,27 @@ public record Phases(
     Rescaling rescaling,
     Naming naming,
     Revocations revocations,
+    Partials partials,
     Departures departures) {
   /** Goes from phase to phase until it has to wait. */
   public void advance(InstructionRow row) {
     revocations.placeHolds(row);
+    if (row.awaitsNextPart()) {
+      enter(row, Phase.DUE);
+      partials.goOn(row);
+    }
 
     allocator.runTimer(row, row.phase() == Phase.ASKING);
     if (row.isOpen() && !row.hasLock()) {
       reviewTerms(row);
     }
     Phase next = imposed(row);
+    // Only now are its blockers the same on a replica that has restored them.
+    if (row.isOpen() && !row.hasLock() && partials.review(row)) {
+      enter(row, Phase.DUE);
+      partials.begin(row);
+      next = imposed(row);
+    }
     do {
       enter(row, next);
       next = step(row);
@@ -232,7 +244,8 @@ public record Phases(
     if (!waits) {
       return Phase.DUE;
     }
-    timers.set(row, Math.min(reviewClaim(row), lastMillis(row)));
+    timers.set(
+        row, Math.min(Math.min(reviewClaim(row), partials.nextLookMillis(row)), lastMillis(row)));
     return row.phase();
   }
 

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.RunningDigest;
+import org.tidewater.ledger.seal.Seals;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.value.LedgerName;
@@ -30,10 +31,15 @@ public final class Links {
   private final List<Outbox> unchecked = new ArrayList<>();
   private final IntConsumer onMove = this::noteMove;
   private int[] moves = new int[2];
+  private Outbox[] outboxes = new Outbox[2];
+  private final Sealing sealing;
+  private final Runnable fillBlanks;
   private long backlog;
 
-  public Links(SortedSet<LedgerName> neighbours, RunningDigest digest) {
+  public Links(SortedSet<LedgerName> neighbours, RunningDigest digest, Seals seals) {
     this.digest = digest;
+    this.sealing = new Sealing(seals, number -> outboxes[number].array());
+    this.fillBlanks = sealing::fill;
     neighbours.forEach(this::add);
   }
 
@@ -46,8 +52,11 @@ public final class Links {
             added -> {
               unchecked.add(added);
               noteMove(number);
-            });
-    links.put(neighbour, new Link(neighbour, number, digest, outbox, onMove));
+            },
+            fillBlanks);
+    outboxes = number < outboxes.length ? outboxes : Arrays.copyOf(outboxes, 2 * number);
+    outboxes[number] = outbox;
+    links.put(neighbour, new Link(neighbour, number, digest, outbox, sealing, onMove));
   }
 
   private void noteMove(int number) {
@@ -59,6 +68,11 @@ public final class Links {
    */
   public int moves(int number) {
     return moves[number];
+  }
+
+  /** Completes what a command has sent, and folds that into the digest. */
+  public void endCommand() {
+    sealing.endCommand(digest);
   }
 
   /** Puts what an entry has sent under its checksums. */

@@ -7,6 +7,7 @@ import org.tidewater.ledger.book.HoldingLookahead;
 import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.RecordDates;
 import org.tidewater.ledger.match.Decisions.Decision;
 import org.tidewater.ledger.relay.Descent;
 import org.tidewater.ledger.relay.FrozenRecords;
@@ -24,7 +25,6 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Proof;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
-import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
@@ -87,7 +87,7 @@ public final class SecuritiesVenue implements Venue {
     if (isWanted(offer)) {
       toCash.send(new Message.Wanted(expect.hash()));
     }
-    OpenRecord early = matcher.waiting(expect.hash());
+    OpenRecord early = matcher.waitingBeside(offer);
     if (early != null) {
       Decision marks = matcher.stopWaiting(early);
       if (expect.tag().isPresent()) {
@@ -100,15 +100,13 @@ public final class SecuritiesVenue implements Venue {
   }
 
   private void lock(OpenRecord payment, HashLock hash, Tag tag, Proof proof) {
-    OpenRecord offer = matcher.offer(hash);
+    OpenRecord offer = matcher.offerFor(payment);
     if (offer != null
         && isCurrent(payment)
         && matcher.fits(offer, payment)
         && matcher.use(hash, payment.cutoffMillis())) {
       if (offer.kind() == Kind.TRADE) {
-        toCash.send(
-            new Message.Matched(
-                payment.attempt(), offer.tag().xor(tag), down.memoOf(payment, offer)));
+        toCash.sendMatched(payment, offer.tag().xor(tag), down.memoOf(payment, offer));
       }
       matcher.pair(offer, payment, proof);
     } else if (offer == null) {
@@ -131,7 +129,7 @@ public final class SecuritiesVenue implements Venue {
         && toCash.isRemote()
         && lock.kind() == Kind.TRADE
         && isCurrent(lock)
-        && matcher.waiting(lock.hash()) == null) {
+        && matcher.waitingBeside(lock) == null) {
       matcher.keepWaiting(lock, Stage.WAITING, tag, proof, context.nowMillis() + graceMillis);
     } else {
       down.refund(lock);
@@ -150,7 +148,9 @@ public final class SecuritiesVenue implements Venue {
    * A transfer's ends by this ledger's own clock.
    */
   private boolean isCurrent(OpenRecord lock) {
+    RecordDates dates = context.recordDates();
     return decidingMillis() < lock.cutoffMillis()
+        && (!dates.hasAny() || dates.admits(lock.asset(), lock.cutoffMillis()))
         && (!toCash.isRemote()
             || lock.kind() == Kind.TRANSFER
             || context.nowMillis() <= freshUntilMillis);
@@ -177,6 +177,7 @@ public final class SecuritiesVenue implements Venue {
         watermarkMillis = Math.max(watermarkMillis, watermark.reached().epochMillis());
         freshUntilMillis = context.nowMillis() + context.ladder().staleWatermarkMillis();
         matcher.closeUpTo(watermarkMillis);
+        context.recordDates().closedUpTo(watermarkMillis);
       }
       case Message.Wanted _, Message.Unwanted _, Message.Matched _ ->
           context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
@@ -208,7 +209,7 @@ public final class SecuritiesVenue implements Venue {
 
   @Override
   public VenueLookahead lookahead(HoldingLookahead holdings, int mostMessages) {
-    return new VenueLookahead(Tree.SECURITIES, relay, matcher, holdings, mostMessages);
+    return new VenueLookahead(relay, matcher, null, holdings, mostMessages);
   }
 
   @Override

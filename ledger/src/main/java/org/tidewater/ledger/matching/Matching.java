@@ -10,6 +10,7 @@ import org.tidewater.ledger.matching.Listing.State;
 import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.table.Digests;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.HashLock;
@@ -52,7 +53,7 @@ public final class Matching {
     this.principals = principals;
     fit = new Fit(context.ladder(), context::rulebook);
     listings = new Listings(context, fit, principals::slotOf);
-    outgoing = new Outgoing(context, counterparties, listings, this::isChangingEpoch);
+    outgoing = new Outgoing(context, counterparties, listings, principals, this::isChangingEpoch);
     room = new Room(context, counterparties, listings, outgoing);
     crossings = new Crossings(context, listings, fit);
     choices = new Choices(context, listings, fit, crossings);
@@ -90,6 +91,20 @@ public final class Matching {
   /** Only starts the loads of its listing. */
   public long touch(int party) {
     return listings.touch(party);
+  }
+
+  public long digestOfId(int pair, long commonId) {
+    return Unfiled.digestOf(context.salt(), pair, commonId);
+  }
+
+  /** Notes that digest of its listing, which has been loaded. */
+  public void noteId(int party, Digests ids) {
+    listings.noteId(party, ids);
+  }
+
+  /** Starts the loads of where guesses with these are found, and forgets them. */
+  public long touchIds(Digests ids) {
+    return listings.guessing().touch(ids);
   }
 
   /** The same for the rows that so many new ones would take. */
@@ -326,6 +341,18 @@ public final class Matching {
     return state == State.CONFIRMING || state == State.MATCHED;
   }
 
+  /** The ticket under which an instruction is matched. */
+  public HashLock ticketOf(int party) {
+    return listings.ofParty(party).hash();
+  }
+
+  /** Tells the other side of a match what {@link Principals#partOffer} now gives. */
+  public void split(int party) {
+    Listing own = listings.ofParty(party);
+    outgoing.owe(own, Owed.SPLIT);
+    outgoing.send(own.pair());
+  }
+
   /** One that has confirmed a taker first hears whether it is matched. */
   public void cancel(int party) {
     Listing own = listings.ofParty(party);
@@ -401,6 +428,7 @@ public final class Matching {
     boolean withdraws = own.state() == State.OPEN && own.isOffered();
     boolean hasHeir = own.state() == State.OPEN && own.taker() != 0;
     outgoing.drop(own, Owed.OFFER);
+    outgoing.drop(own, Owed.SPLIT);
     if (withdraws || own.firstOwed() != null) {
       listings.change(own, State.CLOSED, own.hash());
     } else {

@@ -28,6 +28,7 @@ public final class Migrations {
     new OldQuarantine(sections).migrate();
     dropCountOfFailedBids(sections);
     startAdmissionAfresh(sections);
+    keepOpenTradesWhole(sections);
     OldCounterparties.migrate(sections, config, OldDateDoors.migrate(sections));
 
     return sections;
@@ -38,6 +39,14 @@ public final class Migrations {
     if (sections.has("stranded")) {
       List.of("stranded", "crowds", "standing-lags", "windows", "spells").forEach(sections::remove);
       sections.put("admission", out -> out.writeBoolean(false));
+    }
+  }
+
+  /** Any of them may have said NPAR, which was not kept. */
+  private static void keepOpenTradesWhole(StoredSections sections) {
+    if (sections.has("instructions")) {
+      long lastNumber = sections.read("instructions").readLong();
+      sections.put("old-instructions", out -> out.writeLong(lastNumber));
     }
   }
 

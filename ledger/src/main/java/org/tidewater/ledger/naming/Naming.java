@@ -17,6 +17,7 @@ import org.tidewater.ledger.calendar.Days;
 import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Foresight;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Order;
@@ -38,12 +39,16 @@ import org.tidewater.ledger.oversight.Oversight;
 import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.seal.Mark;
+import org.tidewater.ledger.seal.PartKey;
+import org.tidewater.ledger.seal.PartOffer;
 import org.tidewater.ledger.seal.Seals;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Timers;
+import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.SettlementDate;
@@ -134,8 +139,9 @@ public final class Naming implements Principals {
   public HashLock begin(InstructionRow row, Command.Instruct request, int original, long age) {
     Order.Settle order = (Order.Settle) request.order();
     Counterparty other = name(row, request, original);
-    MatchTerms terms = MatchTerms.of(order, context.hasher());
-    HashLock hash = tryGuess(row, order, other, terms);
+    Foresight.Guess ahead = Foresight.guessOf(request);
+    MatchTerms terms = ahead != null ? ahead.terms() : MatchTerms.of(order, context.hasher());
+    HashLock hash = tryGuess(row, order, other, terms, ahead);
     enter(row, order, terms, age);
     return hash != null ? hash : offerOf(row);
   }
@@ -148,12 +154,18 @@ public final class Naming implements Principals {
   }
 
   private @Nullable HashLock tryGuess(
-      InstructionRow row, Order.Settle order, Counterparty other, MatchTerms terms) {
+      InstructionRow row,
+      Order.Settle order,
+      Counterparty other,
+      MatchTerms terms,
+      Foresight.@Nullable Guess ahead) {
     if (isGuessable(order)
         && !other.mayBeInside()
         && row.notBeforeMillis() <= context.nowMillis()) {
-      Secret guess = other.guess(order.holdsSecret(), terms);
-      HashLock hash = context.hasher().hash(guess);
+      Foresight.Guess known =
+          ahead != null && other.wouldGuess(order.holdsSecret(), ahead) ? ahead : null;
+      Secret guess = known != null ? known.secret() : other.guess(order.holdsSecret(), terms);
+      HashLock hash = known != null ? known.hash() : context.hasher().hash(guess);
       if (matching.isWorthAGuess(other.number(), terms) && !hasPlayed(hash, order.holdsSecret())) {
         row.setSecret(guess);
         row.guessUntil(guesses.reviewMillis(row));
@@ -389,6 +401,41 @@ public final class Naming implements Principals {
     InstructionRow row = table.at(party);
     row.noteCounterpartysCancel();
     driver.changed(row);
+  }
+
+  /** Whether the other side of a match could read a SPLIT now. */
+  public boolean mayOfferParts(InstructionRow row) {
+    Counterparty other = counterparties.get(row.pair());
+    return other.isLive() && other.level() >= Dialect.THIRD_LEVEL;
+  }
+
+  /**
+   * Binds a matched instruction to go on in parts of at least this size, if the other side will.
+   */
+  public void offerParts(InstructionRow row, Leg least) {
+    int link = PartKey.linkOf(matching.ticketOf(row.slot()));
+    Mark mark =
+        context
+            .seals()
+            .hide(markOf(row.client(), row.reference(), row.ownSecret()), PartKey.veil(link));
+    PartKey key = PartKey.of(row.ownSecret(), context.hasher());
+    row.divide(row.division().offering(new PartOffer(least, key, mark.reference()), link));
+    matching.split(row.slot());
+  }
+
+  @Override
+  public @Nullable PartOffer partOffer(int party) {
+    return table.at(party).division().own();
+  }
+
+  /** Only the first counts, so the step never changes. */
+  @Override
+  public void counterpartySplits(int party, PartOffer offer) {
+    InstructionRow row = table.at(party);
+    if (row.kind() == Kind.TRADE && row.division().theirs() == null) {
+      row.divide(row.division().hearing(offer));
+      driver.advance(row);
+    }
   }
 
   @Override

@@ -28,6 +28,7 @@ import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Vouchers;
 
 /** Works out from the {@link Evidence} what has settled, whose it is, and what nobody can know. */
 final class Inference {
@@ -67,7 +68,7 @@ final class Inference {
   /** Afterwards the new dues that no parent has stated add up to nothing. */
   void run(Searches searches) {
     recallSuspense(searches);
-    List.copyOf(evidence.dues.values()).forEach(this::balance);
+    List.copyOf(evidence.dues.values()).forEach(evidence::balance);
     evidence.dues.values().stream().filter(due -> due.stage == Due.Stage.NEW).forEach(this::count);
     for (Assertion lock : evidence.asserted()) {
       Secret secret = lock.key().local() && !lock.isExpect() ? secretIfSettled(lock) : null;
@@ -184,17 +185,8 @@ final class Inference {
 
   /** The part of {@link #run} that needs nothing under any other hash. */
   void nameHoldersUnder(HashLock hash) {
-    List.copyOf(evidence.duesOf(hash)).forEach(this::balance);
+    List.copyOf(evidence.duesOf(hash)).forEach(evidence::balance);
     evidence.duesOf(hash).forEach(this::attribute);
-  }
-
-  private void balance(Due due) {
-    if (!due.local || due.stage != Due.Stage.NEW) {
-      return;
-    }
-    Due opposite = evidence.due(due.settlement.opposite(), true);
-    opposite.name(due.other);
-    opposite.other = due.holder;
   }
 
   private void count(Due due) {
@@ -296,8 +288,14 @@ final class Inference {
     return true;
   }
 
-  /** Otherwise a child could make value, by owning up to a payment that it cannot meet. */
+  /**
+   * Otherwise a child could make value, by owning up to a payment that it cannot meet. Its vouchers
+   * may be credited again only once this is known, and their debit then waits in suspense.
+   */
   private boolean canPay(@Nullable Witness payer, Leg leg) {
+    if (payer != null && Vouchers.isOne(leg.asset())) {
+      return true;
+    }
     return payer != null
         && book.omnibusOf(payer.name()).available(leg.asset())
                 + gains.getOrDefault(new Holding(HolderCode.of(payer.name()), leg.asset()), 0L)

@@ -37,6 +37,7 @@ import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Vouchers;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -254,11 +255,12 @@ public final class Searches {
         .forEach(one -> link.send(atParent(one.seek())));
   }
 
+  /** A seller of vouchers asks again once its cash has shown it the amount. */
   private void begin(LedgerName asker, Message.Seek seek) {
     if (under(seek.hash()).stream()
         .anyMatch(one ->
             one.asker().equals(asker)
-                && (isOwn(one)
+                && (isOwn(one) && !Vouchers.isOne(seek.leg().asset())
                     ? keyOf(one.seek()).equals(keyOf(seek))
                     : one.seek().equals(seek)))) {
       return;
@@ -368,10 +370,16 @@ public final class Searches {
     return under(hash).stream().anyMatch(one -> isOwn(one) && one.awaitsParent());
   }
 
-  /** Those who own up to that side of the trade under this hash. */
+  /**
+   * Those who own up to that side of the trade under this hash. A buyer's cash is right to within a
+   * tolerance, but one who cannot tell the size of a part names the whole quantity.
+   */
   List<Seeker> seekers(HashLock hash, Direction direction) {
     return under(hash).stream()
         .filter(one -> one.seek().direction() == direction)
+        .filter(one ->
+            one.seek().leg().tree() == Tree.CASH
+                || one.seek().knows() == Message.Seek.Knows.HASH_AND_AMOUNT)
         .map(one ->
             new Seeker(
                 isOwn(one) ? HolderCode.OWN : HolderCode.of(one.asker()),
@@ -424,7 +432,9 @@ public final class Searches {
     boolean isPrice = leg.kind() == Kind.TRADE && leg.isDebit() && leg.leg().tree() == Tree.CASH;
     return leg.direction() == seek.direction()
         && leg.leg().asset().equals(seek.leg().asset())
-        && (isPrice || !seek.knowsHash() || leg.leg().equals(seek.leg()));
+        && (isPrice
+            || seek.knows() != Message.Seek.Knows.HASH_AND_AMOUNT
+            || leg.leg().equals(seek.leg()));
   }
 
   private static Message.Seek atParent(Message.Seek seek) {

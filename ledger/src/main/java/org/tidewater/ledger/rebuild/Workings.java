@@ -1,11 +1,13 @@
 package org.tidewater.ledger.rebuild;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.relay.Relay;
+import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
@@ -25,6 +27,15 @@ public interface Workings {
 
   /** All that was on its way over this link has been dropped. */
   void cut(Link link);
+
+  /** No more testimony is taken until the books serve. Some settlements may be booked already. */
+  void hasHeardEnough();
+
+  /** The corporate actions that it can show a neighbour. */
+  List<Testimony.Item> noticesFor(Link asker, boolean rootIsLost);
+
+  /** A neighbour has shown one. It must be known before the settlements that follow it. */
+  void hear(LedgerName from, Message.Notice notice);
 
   /** It carries work again. */
   void reopened(Link link);

@@ -1,8 +1,11 @@
 package org.tidewater.ledger.recovery;
 
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,6 +22,7 @@ import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.Sweep;
 import org.tidewater.ledger.instruction.Driver;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.InstructionTable;
@@ -27,6 +31,7 @@ import org.tidewater.ledger.instruction.Phase;
 import org.tidewater.ledger.lifecycle.OldWork;
 import org.tidewater.ledger.naming.Naming;
 import org.tidewater.ledger.oversight.Oversight;
+import org.tidewater.ledger.partial.Partials;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.suspense.SuspenseEntry;
@@ -44,11 +49,13 @@ public final class LostWork implements OldWork {
   /**
    * What the next command is to end first, since the books' clock stands still until then.
    *
-   * @param parties the numbers of some, if not all are to end
+   * @param parties the numbers of some, if not all are to end. Only an upgrade from a quarantine
+   *     leaves instructions to end
    * @param askedUntilMillis whatever was asked by then and waits for approval is to end
    */
-  private record Owed(boolean endsAll, List<Long> parties, long askedUntilMillis) {
-    static final Owed NOTHING = new Owed(false, List.of(), 0);
+  private record Owed(
+      boolean endsAll, List<Long> parties, long askedUntilMillis, boolean isMarked) {
+    static final Owed NOTHING = new Owed(false, List.of(), 0, false);
   }
 
   private final Context context;
@@ -60,12 +67,17 @@ public final class LostWork implements OldWork {
   private final Attempts<InstructionRow> attempts;
   private final Days days;
   private final Naming naming;
+  private final Partials partials;
   private final Oversight oversight;
   private final Traces traces;
   private final Driver driver;
+  private final Sweep marking;
 
   /** The numbers of those that have no outcome yet. It follows from their rows. */
   private final NavigableSet<Long> open = new TreeSet<>();
+
+  /** The same, by the mark of the part that each may seek. Its row goes by another hash. */
+  private final Map<Long, Long> byNextPart = new TreeMap<>();
 
   private Owed owed = Owed.NOTHING;
 
@@ -79,9 +91,11 @@ public final class LostWork implements OldWork {
       Attempts<InstructionRow> attempts,
       Days days,
       Naming naming,
+      Partials partials,
       Oversight oversight,
       Traces traces,
-      Driver driver) {
+      Driver driver,
+      Sweep marking) {
     this.context = context;
     this.book = book;
     this.archive = archive;
@@ -91,13 +105,33 @@ public final class LostWork implements OldWork {
     this.attempts = attempts;
     this.days = days;
     this.naming = naming;
+    this.partials = partials;
     this.oversight = oversight;
     this.traces = traces;
     this.driver = driver;
+    this.marking = marking;
   }
 
   void noteLoss() {
-    owed = new Owed(true, List.of(), Long.MAX_VALUE);
+    owed = new Owed(false, List.of(), Long.MAX_VALUE, true);
+    marking.start();
+  }
+
+  /** Gives up some more of a restored ledger's instructions. True once none is left. */
+  public boolean markMore(int rows) {
+    marking.step(
+        rows,
+        slot -> {
+          if (isToEnd(table.at(slot))) {
+            endSoon(table.at(slot));
+          }
+        });
+    return !marking.isUnderWay();
+  }
+
+  private void endSoon(InstructionRow row) {
+    giveUp(row, /* tellsCounterparty= */ true);
+    timers.set(row, context.nowMillis());
   }
 
   /** Whether {@link #endWhatIsOwed} has anything to do. */
@@ -111,10 +145,9 @@ public final class LostWork implements OldWork {
       return;
     }
     Set<Long> named = Set.copyOf(owed.parties());
-    for (InstructionRow row : table.oldestFirst()) {
+    for (InstructionRow row : owed.isMarked() ? List.<InstructionRow>of() : table.oldestFirst()) {
       if (isToEnd(row) && (owed.endsAll() || named.contains(row.number()) || hasLegsHere(row))) {
-        giveUp(row, /* tellsCounterparty= */ true);
-        timers.set(row, context.nowMillis());
+        endSoon(row);
       }
     }
     for (Command.Instruct move : oversight.proposals().dropAll(owed.askedUntilMillis())) {
@@ -144,15 +177,18 @@ public final class LostWork implements OldWork {
   @Override
   public void add(InstructionRow row) {
     open.add(table.enrol(row));
+    traces.versionOfNextPart(row).ifPresent(version -> byNextPart.put(version, row.number()));
   }
 
   @Override
   public void remove(InstructionRow row) {
     open.remove(row.number());
+    traces.versionOfNextPart(row).ifPresent(byNextPart::remove);
   }
 
   /** A rebuild has dropped every record, and will begin anew with each counterparty. */
   public void forgetRecords() {
+    marking.stop();
     List<InstructionRow> rows = table.oldestFirst();
     rows.stream()
         .filter(LostWork::isToEnd)
@@ -183,6 +219,9 @@ public final class LostWork implements OldWork {
         .filter(InstructionRow::predatesLoss)
         .toList()
         .forEach(driver::advance);
+    for (long version : traces.versionsOf(hash)) {
+      Optional.ofNullable(byNextPart.get(version)).map(table::get).ifPresent(driver::advance);
+    }
   }
 
   /** For legs that nobody sought. An instruction by name may not know its hash yet. */
@@ -227,7 +266,7 @@ public final class LostWork implements OldWork {
     Traces.Trace trace = traces.seek(old);
     if (trace instanceof Traces.Legs found && found.isItsOwn() && found.isWhole()) {
       book(row, found);
-      return true;
+      return !row.lacksALeg() || resolve(row);
     }
     row.setAwaitsClaim(
         switch (trace) {
@@ -251,14 +290,20 @@ public final class LostWork implements OldWork {
     return !waits;
   }
 
-  /** Gives it all its legs. It must have no record. */
+  /** Gives it all the legs of the whole, or of its next part. It must have no record. */
   void book(InstructionRow row, Traces.Legs found) {
     traces.forgetSeeks(OldRequest.of(row));
+    remove(row);
+    if (found.isPart()) {
+      partials.found(row, found.legs());
+    }
     if (row.isByName()) {
       naming.found(row, found.hash(), found.legs());
     }
-    long cutoffMillis = found.legs().getFirst().attempt().cutoff().epochMillis();
-    days.withdrawFailsAfter(row, cutoffMillis - context.ladder().furthestCutoffMillis());
+    if (!row.isInParts() || row.remaining(row.securities()) == row.units(row.securities())) {
+      long cutoffMillis = found.legs().getFirst().attempt().cutoff().epochMillis();
+      days.withdrawFailsAfter(row, cutoffMillis - context.ladder().furthestCutoffMillis());
+    }
     for (Settlement leg : found.legs()) {
       if (!row.isBooked(leg.direction())) {
         SuspenseEntry entry = rebuild.suspense().find(found.hash(), leg.direction(), leg.leg());
@@ -270,6 +315,10 @@ public final class LostWork implements OldWork {
         attempts.markBooked(row, leg.direction());
       }
     }
+    if (row.awaitsNextPart()) {
+      partials.goOn(row);
+    }
+    add(row);
     context.later(() -> offer(found.hash()));
   }
 

@@ -4,6 +4,7 @@ import org.tidewater.ledger.access.Credentials;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.liquidity.Allocator;
+import org.tidewater.ledger.partial.Partials;
 import org.tidewater.ledger.view.Loss;
 
 /**
@@ -17,6 +18,7 @@ public final class Precautions {
   private final Archive archive;
   private final Credentials credentials;
   private final Allocator allocator;
+  private final Partials partials;
   private final LostWork lostWork;
 
   public Precautions(
@@ -24,7 +26,9 @@ public final class Precautions {
       Archive archive,
       Credentials credentials,
       Allocator allocator,
+      Partials partials,
       LostWork lostWork) {
+    this.partials = partials;
     this.context = context;
     this.archive = archive;
     this.credentials = credentials;
@@ -32,11 +36,12 @@ public final class Precautions {
     this.lostWork = lostWork;
   }
 
-  /** In the very command that lets the books serve again. */
+  /** Before the books serve again. */
   public void take(Loss loss) {
     context.beginEpoch(loss);
     lostWork.noteLoss();
     allocator.pauses().policies().forgetAll();
+    partials.policies().forgetAll();
     credentials.revokeAllAfterRestore();
     archive.resumeFromBackup();
   }

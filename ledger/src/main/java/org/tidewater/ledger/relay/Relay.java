@@ -2,6 +2,7 @@ package org.tidewater.ledger.relay;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
@@ -116,7 +117,7 @@ public final class Relay {
   /** For books that have gone back in time. Nobody is told, and the venue must be made anew. */
   public void forgetRecords() {
     for (OpenRecord frozen : records.freeze().oldestFirst(_ -> true)) {
-      OpenRecord record = records.at(frozen.slot());
+      OpenRecord record = frozen.isLoose() ? frozen : records.at(frozen.slot());
       if (record.isPayment()) {
         book.release(holders.of(record).stake(record.leg()));
       }
@@ -204,6 +205,11 @@ public final class Relay {
     return records;
   }
 
+  /** In the order of their joining. */
+  public List<Link> childLinks() {
+    return children.all().stream().map(child -> child.link).toList();
+  }
+
   public @Nullable Link parent() {
     return parent;
   }
@@ -268,14 +274,9 @@ public final class Relay {
         Frozen.copyOf(ascent.withdrawing::write));
   }
 
-  /** It is restored after the relay itself. */
+  /** It is restored after the relay itself, and before the venue. */
   public Section marks(String tag) {
     return new Section(tag, records::storedMarks, records::restoreMarks);
-  }
-
-  /** Whether a child's lock, which lost books may have passed on, waits for that ledger's word. */
-  public boolean doubtsALockFor(LedgerName above) {
-    return owed.holdsRefundFor(above);
   }
 
   public Section owedRefusals(String tag) {

@@ -16,11 +16,16 @@ import org.tidewater.protocol.message.Message.Unwanted;
 import org.tidewater.protocol.message.Message.Wanted;
 import org.tidewater.protocol.message.Message.Watermark;
 import org.tidewater.protocol.message.Message.Withdraw;
+import org.tidewater.protocol.value.ActionId;
+import org.tidewater.protocol.value.ActionStage;
+import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Address;
+import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Attempt;
 import org.tidewater.protocol.value.CardKey;
 import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Envelope;
 import org.tidewater.protocol.value.HashLock;
@@ -46,8 +51,8 @@ public final class MessageCodec {
   /** The size of each type of message, by its tag, or 0 where there is none. */
   private static final int[] BYTES = {
     0, 59, 33, 33, 41, 75, 50, 42, 41, 51, 43, 34, 34, 42, 9, 6, 5, 13, 67, 83, 49, 5, 3, 0, 0, 0,
-    0, 0, 2, 6, 9, 9, 161, 1, 0, 41, 41, 1, 59, 53, 54, 0, 0, 0, 0, 81, 9, 5, 10, 9, 17, 9, 0, 0, 0,
-    0, 34, 41, 161, 10, 67, 521
+    0, 0, 2, 6, 9, 9, 161, 1, 0, 41, 41, 1, 59, 53, 54, 79, 57, 57, 0, 81, 9, 5, 10, 9, 17, 9, 0, 0,
+    0, 0, 34, 41, 161, 10, 67, 521
   };
 
   /** Added to the tag of a message that ends with its via, its seal, its memo or its scope. */
@@ -89,11 +94,9 @@ public final class MessageCodec {
       case Wanted m -> m.hash().write(out.writeByte(2));
       case Unwanted m -> m.hash().write(out.writeByte(3));
       case Ready m -> m.attempt().write(out.writeByte(4));
-      case Message.Matched m -> {
-        m.attempt().write(out.writeByte(marked(20, m.memo().isPresent())));
-        m.tag().write(out);
-        writeIfPresent(m.memo(), out);
-      }
+      case Message.Matched m ->
+          writeMatched(
+              m.attempt().hash(), m.attempt().cutoff().epochMillis(), m.tag(), m.memo(), out);
       case Locked m ->
           writeLocked(
               m.tree(),
@@ -102,11 +105,7 @@ public final class MessageCodec {
               m.proof().bits(),
               m.seal().bits(),
               out);
-      case Decided m -> {
-        m.attempt().cutoff().write(out.writeByte(marked(8, m.memo().isPresent())));
-        m.secret().write(out);
-        writeIfPresent(m.memo(), out);
-      }
+      case Decided m -> writeDecided(m.attempt().cutoff().epochMillis(), m.secret(), m.memo(), out);
       case Settled m ->
           writeSettled(
               m.tree(),
@@ -164,6 +163,20 @@ public final class MessageCodec {
           m.scope().write(out);
         }
       }
+      case Message.Notice m -> {
+        m.terms().write(out.writeByte(41));
+        m.seal().write(out.writeEnum(m.stage()));
+      }
+      case Message.Proceeds m -> {
+        m.action().write(out.writeByte(42));
+        m.position().write(out);
+        m.secret().write(out);
+      }
+      case Message.Present m -> {
+        m.hash().write(out.writeByte(43));
+        m.leg().write(out);
+        m.deadline().write(out);
+      }
       case Message.Seek m -> writeSeek(m, out.writeByte(39));
       case Message.Echo m -> m.asset().write(out.writeByte(46));
       case Message.Unseen m -> writeSeek(m.sought(), out.writeByte(40).writeBoolean(m.isLast()));
@@ -197,11 +210,18 @@ public final class MessageCodec {
     }
   }
 
-  /** From its bare fields, as is the next, since these two are half of all that is sent. */
+  /** From its bare fields and in one step, as are the next three, since these are most of all. */
   public static void writeLocked(
       Tree tree, HashLock hash, long cutoffMillis, long proof, long seal, ByteWriter out) {
-    hash.write(out.writeByte(marked(6, seal != 0)).writeEnum(tree));
-    writeSeal(seal, out.writeLong(cutoffMillis).writeLong(proof));
+    int at = begin(6, 50, seal != 0 ? Long.BYTES : 0, out);
+    byte[] bytes = out.array();
+    bytes[at + 1] = byteOf(tree);
+    hash.put(bytes, at + 2);
+    ByteWriter.putLong(bytes, at + 34, cutoffMillis);
+    ByteWriter.putLong(bytes, at + 42, proof);
+    if (seal != 0) {
+      ByteWriter.putLong(bytes, at + 50, seal);
+    }
   }
 
   public static void writeSettled(
@@ -212,9 +232,50 @@ public final class MessageCodec {
       long balance,
       long seal,
       ByteWriter out) {
-    out.writeByte(marked(9, seal != 0)).writeEnum(tree).writeLong(cutoffMillis);
-    secret.write(out.writeEnum(direction));
-    writeSeal(seal, out.writeLong(balance));
+    int at = begin(9, 51, seal != 0 ? Long.BYTES : 0, out);
+    byte[] bytes = out.array();
+    bytes[at + 1] = byteOf(tree);
+    ByteWriter.putLong(bytes, at + 2, cutoffMillis);
+    bytes[at + 10] = byteOf(direction);
+    secret.put(bytes, at + 11);
+    ByteWriter.putLong(bytes, at + 43, balance);
+    if (seal != 0) {
+      ByteWriter.putLong(bytes, at + 51, seal);
+    }
+  }
+
+  public static void writeMatched(
+      HashLock hash, long cutoffMillis, Tag tag, Memo memo, ByteWriter out) {
+    int at = begin(20, 49, memo.isPresent() ? Memo.BYTES : 0, out);
+    byte[] bytes = out.array();
+    hash.put(bytes, at + 1);
+    ByteWriter.putLong(bytes, at + 33, cutoffMillis);
+    ByteWriter.putLong(bytes, at + 41, tag.bits());
+    if (memo.isPresent()) {
+      memo.put(bytes, at + 49);
+    }
+  }
+
+  public static void writeDecided(long cutoffMillis, Secret secret, Memo memo, ByteWriter out) {
+    int at = begin(8, 41, memo.isPresent() ? Memo.BYTES : 0, out);
+    byte[] bytes = out.array();
+    ByteWriter.putLong(bytes, at + 1, cutoffMillis);
+    secret.put(bytes, at + 9);
+    if (memo.isPresent()) {
+      memo.put(bytes, at + 41);
+    }
+  }
+
+  /** Makes room for a whole message, writes its tag, and returns its place. */
+  private static int begin(int tag, int plainBytes, int markBytes, ByteWriter out) {
+    int at = out.extend(plainBytes + markBytes);
+    out.array()[at] = (byte) marked(tag, markBytes != 0);
+    return at;
+  }
+
+  @SuppressWarnings("EnumOrdinal") // As ByteWriter.writeEnum does.
+  private static byte byteOf(Enum<?> constant) {
+    return (byte) constant.ordinal();
   }
 
   private static void writeSeal(long seal, ByteWriter out) {
@@ -249,12 +310,6 @@ public final class MessageCodec {
   private static void writeIfPresent(Via via, ByteWriter out) {
     if (via.isPresent()) {
       via.write(out);
-    }
-  }
-
-  private static void writeIfPresent(Memo memo, ByteWriter out) {
-    if (memo.isPresent()) {
-      memo.write(out);
     }
   }
 
@@ -325,6 +380,11 @@ public final class MessageCodec {
       case 60 -> readRestated(in, hasher, true, marked);
       case 46 -> new Message.Echo(Asset.read(in));
       case 39 -> readSeek(in);
+      case 41 ->
+          new Message.Notice(
+              ActionTerms.read(in), in.readEnum(ActionStage.values()), Seal.read(in));
+      case 42 -> new Message.Proceeds(ActionId.read(in), Amount.read(in), Secret.read(in));
+      case 43 -> new Message.Present(HashLock.read(in), Leg.read(in), Deadline.read(in));
       case 40 -> {
         boolean isLast = in.readBoolean();
         yield new Message.Unseen(readSeek(in), isLast);

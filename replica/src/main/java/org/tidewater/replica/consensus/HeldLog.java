@@ -24,6 +24,15 @@ public final class HeldLog {
     polled = applied;
   }
 
+  public long lastIndex() {
+    return log.lastIndex();
+  }
+
+  /** One that it holds. */
+  public Entry entry(long index) {
+    return log.entry(index);
+  }
+
   long committed() {
     return committed;
   }
@@ -75,6 +84,16 @@ public final class HeldLog {
   /** From an index that it reaches back to, up to the entry that fills {@code mostBytes}. */
   public EntryRun entriesAfter(long index, long mostBytes) {
     return log.after(index, mostBytes);
+  }
+
+  /**
+   * What a leader's log has between two of its positions, or null unless this one is sure to have
+   * the same. Two logs that have the same entry agree up to it.
+   */
+  public @Nullable EntryRun between(Position previous, Position last) {
+    return previous.index() <= last.index() && continuesFrom(previous) && holds(last)
+        ? log.between(previous.index(), last.index())
+        : null;
   }
 
   public long bytesBetween(long after, long through) {

@@ -22,6 +22,7 @@ import org.tidewater.replica.member.GroupMember;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.wire.KeeperFrame;
 import org.tidewater.replica.wire.LinkFrame;
+import org.tidewater.replica.wire.PeerMessage;
 
 /** What a ledger's protection lets its leader do. {@link Turns} changes that protection. */
 public final class Coverage {
@@ -199,6 +200,13 @@ public final class Coverage {
       feed.receive(reply, nowMillis);
     } else if (lastLook != null) {
       lastLook.receive(reply);
+    }
+  }
+
+  public void receive(PeerMessage.Report report, long nowMillis) {
+    Feed feed = runs.feed();
+    if (feed != null) {
+      feed.receive(report, nowMillis);
     }
   }
 

@@ -3,6 +3,7 @@ package org.tidewater.replica.rebuild;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
@@ -58,7 +59,7 @@ public final class WitnessStand {
 
     boolean canAnswer(LinkFrame.Testify asked) {
       return asked.request().equals(question.request())
-          && Editions.readsLevelTwo(asked.edition()) == Editions.readsLevelTwo(edition)
+          && Editions.levelOf(asked.edition()) == Editions.levelOf(edition)
           && (pageFor(asked) == nextPage() || pageFor(asked) == nextPage() - 1);
     }
   }
@@ -106,8 +107,8 @@ public final class WitnessStand {
     session.isAnswered = false;
   }
 
-  /** A child is answered only if these books are known to be {@code current}. */
-  public void step(boolean current, long nowMillis) {
+  /** Answers only the neighbours that {@code mayAnswer}. */
+  public void step(Predicate<LedgerName> mayAnswer, long nowMillis) {
     if (sessions.isEmpty()) {
       return;
     }
@@ -119,7 +120,7 @@ public final class WitnessStand {
           && !session.isReading
           && !session.hasFailed
           && session.index <= member.appliedIndex()
-          && (current || ledger.config().trusts(asker))) {
+          && mayAnswer.test(asker)) {
         advance(asker, session);
       }
     });
@@ -138,7 +139,7 @@ public final class WitnessStand {
                   + " is being rebuilt, and asks what has passed between them");
       return;
     }
-    if (!Editions.readsLevelTwo(session.edition)
+    if (Editions.levelOf(session.edition) == Dialect.FIRST_LEVEL
         && ledger.links().get(asker).state() == Link.State.CUT
         && ledger.levels().with(asker) > Dialect.FIRST_LEVEL) {
       session.index = proposer.propose(new Command.Levelling.WentBack(asker));
@@ -147,6 +148,9 @@ public final class WitnessStand {
     if (session.deposition == null) {
       session.deposition = ledger.rebuild().answer(asker, request, ledger::postings);
       session.index = member.appliedIndex();
+      if (session.deposition != null && request.id() != Testimony.Request.CHALLENGE) {
+        session.deposition.startSmall();
+      }
     }
     Deposition deposition = session.deposition;
     if (deposition == null) {

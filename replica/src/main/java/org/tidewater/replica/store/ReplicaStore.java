@@ -11,6 +11,7 @@ import org.tidewater.ledger.Ledger;
 import org.tidewater.ledger.StateMachine;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.table.Salt;
+import org.tidewater.ledger.tape.Behind;
 import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.replica.log.EntryBody;
@@ -60,13 +61,14 @@ public final class ReplicaStore {
       Snapshots snapshots,
       BackgroundDiskWork diskWork,
       Disk disk,
+      @Nullable Behind behind,
       Salt salt) {
     this.salt = salt;
     this.config = config;
     this.wal = wal;
     this.snapshots = snapshots;
     this.diskWork = diskWork;
-    this.shelf = new DiskShelf(disk, config);
+    this.shelf = new DiskShelf(disk, config, behind);
     this.diskReplay = new DiskReplay(disk, config, shelf, salt);
     startFromNothing();
   }

@@ -14,7 +14,9 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.replica.answer.Answer;
+import org.tidewater.replica.log.Requests;
 
 class OverloadFilterTest {
   private static final Result PUT_OFF = new Result.Refused(Refusal.OVERLOADED, Field.NONE);
@@ -42,7 +44,33 @@ class OverloadFilterTest {
     assertThat(answers).containsExactly(new Answer.Ok<>(List.of(PUT_OFF, PUT_OFF, PUT_OFF)));
   }
 
+  @Test
+  void whatWasEncodedAheadIsLoggedAsIfOnlyTheOthersHadBeenSent() {
+    List<Command.Open> unequal =
+        Stream.of("a", "bbbb", "cc", "ddddd", "eee")
+            .map(AccountPath::new)
+            .map(Command.Open::new)
+            .toList();
+
+    submit(Requests.encodeAhead(unequal), 0, 3);
+    submit(logged.getFirst(), 1);
+
+    assertThat(bytes(logged.get(0)))
+        .isEqualTo(bytes(List.of(unequal.get(1), unequal.get(2), unequal.get(4))));
+    assertThat(bytes(logged.get(1))).isEqualTo(bytes(List.of(unequal.get(1), unequal.get(4))));
+  }
+
+  private static byte[] bytes(List<? extends Command.Request> requests) {
+    ByteWriter out = new ByteWriter();
+    Requests.of(requests).write(out);
+    return out.toArray();
+  }
+
   private void submit(int... places) {
+    submit(requests, places);
+  }
+
+  private void submit(List<? extends Command.Request> requests, int... places) {
     BitSet putOff = new BitSet();
     IntStream.of(places).forEach(putOff::set);
     OverloadFilter.split(

@@ -11,10 +11,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.tidewater.api.operator.Card;
 import org.tidewater.api.operator.Cards;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.keeper.Keeper;
 import org.tidewater.replica.port.Clock;
 import org.tidewater.replica.port.HostId;
@@ -100,11 +102,20 @@ public final class RunningKeeper implements AutoCloseable {
             tls);
     keeper =
         new Keeper(
-            clock,
-            network,
-            vault,
-            new LoggingObserver(LOG, onHalt),
-            (host, ledger) -> directory.isReplicaOf(ledger, host));
+            clock, network, vault, new LoggingObserver(LOG, onHalt), new Kept(settings.ledgers()));
+  }
+
+  private record Kept(Map<LedgerName, List<HostId>> hosts) implements Keeper.Replicas {
+    @Override
+    public boolean includes(HostId host, LedgerName ledger) {
+      return hosts.getOrDefault(ledger, List.of()).contains(host);
+    }
+
+    @Override
+    public @Nullable HostId hostOf(LedgerName ledger, int replica) {
+      List<HostId> group = hosts.getOrDefault(ledger, List.of());
+      return replica < group.size() ? group.get(replica) : null;
+    }
   }
 
   /** Or it would start empty, and tell its ledgers that it holds nothing. */

@@ -5,12 +5,14 @@ import { Activity } from './activity.js';
 import { watchAllegements } from './allegements.js';
 import { Ledger } from './api.js';
 import { watchApprovals } from './approvals.js';
+import { watchCorporateActions } from './corporate-actions.js';
 import { offerCounterparties } from './counterparties.js';
 import { Detail } from './detail.js';
 import { byId, hasResultToShow, ignoreRepeats, onSubmit, say } from './dom.js';
 import { watchHealth } from './health.js';
 import { watchSuspense } from './suspense.js';
 import { offerInstructForm } from './instruct.js';
+import { offerReallocationForm } from './reallocation.js';
 import { Instructions } from './instructions.js';
 import { offerOversight } from './oversight.js';
 import { offerCalendar, offerInstruments, offerTolerances } from './rulebook.js';
@@ -66,18 +68,20 @@ function openDesk(ledger, me) {
     showInstruction: (client, reference) => detail.showInstruction(client, reference),
     showAccount: (account) => detail.showAccount(account),
     listInstructionsOf: (account) => instructions.narrowTo(account),
-    changed: () => [instructions, approvals, suspense, allegements, accounts, detail].forEach((part) => part?.refresh()),
+    changed: () => [instructions, approvals, suspense, allegements, corporateActions, accounts, detail].forEach((part) => part?.refresh()),
   };
   const detail = new Detail(session);
   const instructions = new Instructions(session);
   const accounts = new Accounts(session);
   // They belong to no account, so no desk sees them.
   const allegements = me.account ? undefined : watchAllegements(session);
+  const corporateActions = watchCorporateActions(session);
   const approvals = watchApprovals(session);
   const suspense = session.me.role === 'operator' ? watchSuspense(session) : undefined;
   new Activity(session).refresh();
   watchHealth(session);
   session.instruct = offerInstructForm(session);
+  session.reallocate = offerReallocationForm(session);
   offerCounterparties(session);
   offerOversight(session);
   offerCalendar(session);

@@ -61,6 +61,8 @@ final class NightShift {
   private final boolean handsLegsDown;
 
   private final Map<LedgerName, Integer> waitedMillis = new HashMap<>();
+  private final Set<Alarm> expected = EnumSet.copyOf(EXPECTED);
+  private Runnable chore = () -> {};
 
   NightShift(Simulation simulation, PaperTrail clients, boolean handsLegsDown) {
     this.handsLegsDown = handsLegsDown;
@@ -69,8 +71,20 @@ final class NightShift {
     this.clients = clients;
   }
 
+  /** For a stage that sees to this alarm itself. */
+  void expect(Alarm alarm) {
+    expected.add(alarm);
+  }
+
+  /** Something more to do on every round. */
+  void alsoDoes(Runnable work) {
+    chore = work;
+  }
+
   void workFor(long millis) {
     for (long left = millis; left > 0; left -= POLL_MILLIS) {
+      chore.run();
+
       cluster
           .topology()
           .names()
@@ -159,7 +173,7 @@ final class NightShift {
   void attendTo(BooleanSupplier isDone) {
     for (int waited = 0; !isDone.getAsBoolean(); waited += POLL_MILLIS) {
       if (waited > LIMIT_MILLIS) {
-        throw Promise.PROGRESS.broken("some claims never get a final answer");
+        throw Promise.PROGRESS.broken("some claims never get a final answer: " + troubles());
       }
       workFor(POLL_MILLIS);
     }
@@ -278,7 +292,7 @@ final class NightShift {
   private void reopen(LedgerName ledger) {
     LedgerReader books = cluster.books(ledger);
     Set<Alarm> alarms = books.health(books.nowMillis()).alarms().keySet();
-    if (!EXPECTED.containsAll(alarms)) {
+    if (!expected.containsAll(alarms)) {
       throw Promise.CONSERVATION.broken("after a disaster, " + ledger + " raised " + alarms);
     }
     clients.operate(ledger, new Command.ClearAlarms(books.alarmRevision()));

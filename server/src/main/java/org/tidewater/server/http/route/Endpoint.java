@@ -48,6 +48,14 @@ public enum Endpoint {
   PUBLISH_TOLERANCES("POST", "tolerances"),
   INSTRUMENTS("GET", "instruments"),
   LIST_INSTRUMENTS("POST", "instruments"),
+  CORPORATE_ACTIONS("GET", "corporate-actions"),
+  ENTITLEMENTS("GET", "corporate-actions/entitlements"),
+  MARKET_CLAIMS("GET", "corporate-actions/claims"),
+  ANNOUNCE_ACTION("POST", "corporate-actions"),
+  WITHDRAW_ACTION("POST", "corporate-actions/withdraw"),
+  PAY_ACTION("POST", "corporate-actions/pay"),
+  CORRECT_POSITION("POST", "corporate-actions/correct"),
+  CONFIRM_POSITIONS("POST", "corporate-actions/confirm"),
   UPLOAD("POST", "files"),
   MESSAGES("POST", "messages"),
   ALLEGEMENT_NOTIFICATIONS("GET", "allegements/notifications"),
@@ -97,6 +105,8 @@ public enum Endpoint {
   PREPARE_RAISE("POST", "limits/prepare"),
   PAUSE("GET", "pause"),
   SET_PAUSE("POST", "pause"),
+  PARTIALS("GET", "partials"),
+  SET_PARTIALS("POST", "partials"),
   CLEAR_ALARMS("POST", "alarms/clear"),
   REQUIRE_TOTALS("POST", "totals/require"),
   WAIVE_TOTALS("POST", "totals/waive"),
@@ -179,10 +189,12 @@ public enum Endpoint {
       case REQUIRE_TOTALS, WAIVE_TOTALS -> true;
       case VOUCH, VOUCH_FOR_CLOCKS, ACCEPT_LOSS, COUNT_FUNDS -> true;
       case PUBLISH_CALENDAR, PUBLISH_TOLERANCES, LIST_INSTRUMENTS -> true;
-      case PAUSE, SET_PAUSE, SET_APPROVAL_RULE -> true;
+      case PAUSE, SET_PAUSE, PARTIALS, SET_PARTIALS, SET_APPROVAL_RULE -> true;
       case REBUILD, SUSPENSE, ALLOCATE, DECIDE_HELD -> true;
       case ADD_CARD, ADD_CARDS, REVOKE_CARDS, ROTATE_CARD, RETIRE_CARDS -> true;
       case UPGRADE, SWITCH, UNSTAGE -> true;
+      case ANNOUNCE_ACTION, WITHDRAW_ACTION, PAY_ACTION -> true;
+      case CORRECT_POSITION, CONFIRM_POSITIONS -> true;
       default -> false;
     };
   }
@@ -197,7 +209,7 @@ public enum Endpoint {
       case OPEN_BATCH, INSTRUCT_BATCH, CLAIM_BATCH, MOVE_BATCH, ISSUE_BATCH, REDEEM_BATCH ->
           RequestOrder.Kind.WRITE;
       case CANCEL, HOLD, RELEASE, PRIORITISE -> RequestOrder.Kind.WRITE;
-      case REVOKE_CREDENTIAL, SUSPEND, DRAIN, RESUME, CLEAR_ALARMS, SET_PAUSE ->
+      case REVOKE_CREDENTIAL, SUSPEND, DRAIN, RESUME, CLEAR_ALARMS, SET_PAUSE, SET_PARTIALS ->
           RequestOrder.Kind.WRITE;
       default -> method.equals("GET") ? RequestOrder.Kind.READ : RequestOrder.Kind.ALONE;
     };
@@ -222,6 +234,9 @@ public enum Endpoint {
         || this == COUNTERPARTIES
         || this == APPROVALS
         || this == INSTRUMENTS
+        || this == CORPORATE_ACTIONS
+        || this == ENTITLEMENTS
+        || this == MARKET_CLAIMS
         || this == LOCKS
         || this == CREDENTIALS
         || this == SUSPENSE
@@ -252,9 +267,10 @@ public enum Endpoint {
       case DRAIN -> List.of("drain_revision");
       case RESUME -> List.of("suspension_revision", "drain_revision");
       case CLEAR_ALARMS -> List.of("alarm_revision");
-      case PAUSE -> List.of("account");
+      case PAUSE, PARTIALS -> List.of("account");
       case SUSPENSE -> List.of("cursor");
       case SET_PAUSE -> List.of("pause_revision");
+      case SET_PARTIALS -> List.of("partials_revision");
       case REQUIRE_TOTALS, WAIVE_TOTALS -> List.of("totals_revision");
       case HOLD, RELEASE -> List.of("client", "hold_revision");
       case OPEN_INSTRUCTIONS ->
@@ -275,6 +291,10 @@ public enum Endpoint {
       case FAILS -> List.of("from", "to", "format");
       case PUBLISH_CALENDAR, PUBLISH_TOLERANCES -> List.of("edition");
       case INSTRUMENTS -> List.of("isin", "cursor", "limit");
+      case CORPORATE_ACTIONS, MARKET_CLAIMS -> List.of("id", "cursor", "limit", "consistency");
+      case ENTITLEMENTS -> List.of("id", "account", "cursor", "limit", "consistency");
+      case ANNOUNCE_ACTION, WITHDRAW_ACTION, PAY_ACTION -> List.of(Wire.AFTER_REFUSAL);
+      case CORRECT_POSITION, CONFIRM_POSITIONS -> List.of(Wire.AFTER_REFUSAL, "action_revision");
       case APPROVALS -> List.of("cursor");
       case SET_APPROVAL_RULE -> List.of("rule_revision");
       case ACTIONS -> List.of("from", "to", "actor", "client", "subject", "format");
