@@ -72,7 +72,7 @@ public final class Pacer {
   private static final long LONG_AGO_MILLIS = 1;
 
   /** A seller's turn is this much sooner, so that it is there for its buyer's bid. */
-  private static final long SELLERS_LEAD_MILLIS = 1_000;
+  private static final long SELLERS_LEAD_MILLIS = 1_250;
 
   /** Two sides that have waited longer than this have seldom waited equally long. */
   private static final long LATEST_BID_MILLIS = 3_000;
@@ -87,7 +87,7 @@ public final class Pacer {
   private static final long RETRIES_MILLIS = 20_000;
 
   /** With a queue of so many margins, whatever started would only lapse. */
-  private static final long MOST_MARGINS_OF_LAG = 4;
+  private static final long MOST_MARGINS_OF_LAG = 6;
 
   private final Context context;
   private final InstructionTable table;
@@ -98,7 +98,7 @@ public final class Pacer {
   private final RefusalRule rule;
   private long advancedMillis;
 
-  /** The time between the last two entries, or 0 if no trade was under way. */
+  /** The time between the last two entries, or 0 if few trades were under way. */
   private long gapMillis;
 
   /** The shorter of the last two gaps, so that one stall is no slow commit. */
@@ -373,12 +373,12 @@ public final class Pacer {
     long nowMillis = context.nowMillis();
     if (nowMillis > advancedMillis) {
       long millis = nowMillis - advancedMillis;
-      commitMillis = Math.min(millis, gapMillis);
+      commitMillis = Math.min(Math.min(millis, gapMillis), lag.millis(Route.TRADE));
       advancedMillis = nowMillis;
       for (Lane lane : lanes) {
         advance(lane, nowMillis);
       }
-      gapMillis = lane(Route.TRADE).window.isEmpty() ? 0 : Math.min(millis, 1_000);
+      gapMillis = lane(Route.TRADE).window.isLight() ? 0 : Math.min(millis, 1_000);
     }
     for (Lane lane : lanes) {
       while (!lane.line.isEmpty() && isDue(lane) && pace.allowsStep(nowMillis)) {
@@ -402,7 +402,8 @@ public final class Pacer {
       lane.standingMillis =
           Math.min(lane.standingMillis, lag.heardMillis(lane.route).orElse(marginMillis));
       long withinMillis = Math.max(leftMillis(lane) - 8 * marginMillis, 12 * marginMillis);
-      owedASecond = lane.line.size() * 1_000L / withinMillis;
+      long soonMillis = lane.line.firstDueMillis() + context.ladder().longestAttemptMillis();
+      owedASecond = lane.line.countBefore(soonMillis) * 1_000 / withinMillis;
     }
     long ownMillis = Math.clamp(lagMillis - lane.standingMillis, 0, queueMillis);
     lane.window.advance(nowMillis, lane.line, lagMillis, queueMillis, ownMillis, owedASecond);

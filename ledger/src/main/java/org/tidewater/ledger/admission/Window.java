@@ -35,7 +35,7 @@ final class Window {
   private static final long USUAL_MILLIS = 3_000;
 
   /** The refused come back together, so a queue is remembered for so many usual lags more. */
-  private static final long LAGS_OF_A_WAKE = 20;
+  private static final long LAGS_OF_A_WAKE = 32;
 
   /** Sizes and rates are in thousandths of a side, so that a mean can follow a light ledger. */
   private static final long PARTS = 1_000;
@@ -91,8 +91,8 @@ final class Window {
     return nowMillis / stepMillis == advancedMillis / stepMillis ? taken[index(nowMillis)] : 0;
   }
 
-  boolean isEmpty() {
-    return open == 0;
+  boolean isLight() {
+    return open < FEW;
   }
 
   /** Whether many are open, and many have lately settled. */
@@ -139,7 +139,7 @@ final class Window {
 
   /** One more yields. A crowd's first window is a part of it, however it is spread. */
   void widen() {
-    size += PARTS / FEW;
+    size += PARTS / 25;
   }
 
   void start() {
@@ -194,7 +194,7 @@ final class Window {
           Math.max(queueUntilMillis, nowMillis + MEAN_MILLIS + LAGS_OF_A_WAKE * usualLagMillis);
     }
     yields = line.isEmpty() ? !hasQueue(nowMillis) : !line.presses();
-    least = yields ? FEW / 4 + owedASecond * 3 / 4 : leastFor(line.size(), lagMillis, queueMillis);
+    least = yields ? Math.max(FEW / 4, owedASecond * 3 / 4) : leastFor(line.size(), lagMillis, queueMillis);
     // Other trades make about six round trips, so the aim of those who yield keeps them quick.
     long aimMillis = yields ? stepMillis / 4 : stepMillis;
     millis = Math.min(millis, aimMillis);
@@ -207,7 +207,7 @@ final class Window {
     long syncingMillis = LAGS_A_TRADE * Math.max(0, lagMillis - 3 * queueMillis / 2);
     long kept = Math.min(bestParts / PARTS, earned(MOST_OPEN_MILLIS));
     return FEW
-        + Math.min(waiting / 4, earned(1_000))
+        + Math.min(waiting / 4, earned(OPEN_MILLIS / 3))
         + Math.max(earned(OPEN_MILLIS + syncingMillis), kept);
   }
 
