@@ -95,3 +95,7 @@ A trade passes an institution three times, a root four times and a hub about eig
 
 **A wrong guess.** We took the idle quarter of each machine for room, and expected shorter beats to use it. But twenty processes on four virtual cores queue long before the machine is full, and every entry wakes four of them with cold caches.
 So on such machines the wait can only fall with the cost of an entry. Compiled code that is kept from one start to the next would give a third of it, and JDK 25 has none.
+
+## At `58c030431`
+
+**The question.** Leaders now stay where they are, a root sends its log once, and the busiest loops hand work to other threads. Where is the ceiling now, and is anybody still told late when north is cut off at 60,000 a second?
