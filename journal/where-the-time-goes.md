@@ -99,3 +99,37 @@ So on such machines the wait can only fall with the cost of an entry. Compiled c
 ## At `58c030431`
 
 **The question.** Leaders now stay where they are, a root sends its log once, and the busiest loops hand work to other threads. Where is the ceiling now, and is anybody still told late when north is cut off at 60,000 a second?
+
+The machines were new ones: 43 in each near site and 42 in the far one. Some had older processors. The changes were not run one by one here; their own pages have those figures.
+
+`full-stairs --rate 90000` held **114,000 a second** for ten seconds with a p99 of 2.5 s. Offered 131,000 or more, it settled only 85,000 to 100,000, and refused the rest. No accepted trade expired.
+With spikes at 60,000 a second and north cut off for 42 s, **every check held and nobody was late**. But 371 accepted trades expired, 440,000 sides were refused, and only 96% of the ideal count settled.
+
+| | `eecf645c9` | `58c030431` | The limit, counted as above |
+|---|---|---|---|
+| The highest rate | 85,000 | 114,000 | 170,000 for the cash root's loop, which ran 0.66 of the time there |
+| Calm at 60,000 with spikes: p50; p99 in each ten seconds | 610 to 730; 1,450 to 3,290 ms | 530 to 560; 890 to 950 ms | 70; 110 |
+| Without north, the first 20 s: p50 | 2.3 to 3.7 s | 4.2 to 6.3 s | 0.36 s |
+| Then: p50; p99 | 1.4 to 1.7 s; never | 1.5 s; never | 0.36; 0.56 s |
+| The p99 is near 1 s again, after the return | Not within 45 s | After 45 s | |
+| A root's leader sends, bytes a trade | 1,200 | 550 to 680 | |
+
+| Phase | Half of the ledgers | 90% | The last | The long tail | Why the last were last |
+|---|---|---|---|---|---|
+| Starting the processes (by machine) | 30 s | 38 s | 42 s | 4 s | Not traced |
+| 52,000 a second | 0.55 s | 0.68 s | 1.0 s | 0.4 s | The deepest routes |
+| A spike to 104,000 | 0.8 s | 1.0 s | 1.6 s | 0.5 s | The same |
+| 114,000 a second | 1.5 s | 1.8 s | 2.3 s | 0.5 s | The deepest routes, and the second institution on a shared machine |
+| 2 s after the cut | 6.1 s | 7.6 s | 10.1 s | 2.5 s | The backlog of the elections |
+| 20 s after the cut | 8.9 s | 12.6 s | 19.1 s | 6.5 s | Refused sides that tried again, and hubs that held work back |
+
+| Share of the 512 cores' time, % | 60,000 | 114,000 | 60,000 without north |
+|---|---|---|---|
+| Computing | 29 | 42 | 29 |
+| In the kernel | 22 | 25 | 19 |
+| Of those two, in the tunnels | 8 | 9 | 7 |
+| Waiting for a disk; stolen | 2; 4 | 2; 5 | 1; 5 |
+| Idle | 42 | 27 | 46, of which north is 33 |
+| Replicas' threads: cores that ran; that waited | 134; 153 | 187; 320 | 131; 329 |
+
+**The machines are now busy, so each must have less to do.** Without north the other two sites were about 80% full. Hubs also held work in their queues for 0.8 to 3.8 s while their loops had room, which made the elections' backlog last 25 s.
