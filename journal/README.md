@@ -145,6 +145,9 @@ was first written down there, from a run on that code or on code shortly before 
 | [The client's path](client-path.md) | What does an instruction cost outside the ledger, and would a compact protocol pay? |
 | [The busiest loops](busy-loops.md) | What fills a root's loop and a dealer's, and would shorter or shared messages pay? |
 | [Cheaper roots](flat-roots.md) | What does a trade cost a root, and why is its loop never full? |
+| [A match in one row](match-in-one-row.md) | What is the least that a root must touch for a trade, and how near is it? |
+| [Threads under one log](threads-under-one-log.md) | How should a root use its other cores: threads, or lanes? |
+| [Roots at their limit](roots-at-their-limit.md) | Why did a full root's loop stand idle, and why did a new leader crawl? |
 | [The bytes that a trade writes](bytes-on-disk.md) | Why does a trade that logs 9 KB write 31? |
 | [Noisy readers](noisy-readers.md) | How are reads kept from delaying the trades that share their loop? |
 | [Crossed twins](crossed-twins.md) | When may two different common ids match? |

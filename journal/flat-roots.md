@@ -69,6 +69,6 @@ At their limit the loops are only 70 to 83% busy. To see why on four cores, appl
 - For 14 to 23% it had messages waiting. That includes its other work, and its waits for a core.
 
 We guessed that the leader stops and waits. It applies all eight entries in flight at once, proposes nothing meanwhile, and then idles until the next has reached the disks.
-With [slices](../experiments/leaders-slices) it proposed between entries. That settled 16,900 a second against 16,200, in one run each, and the shares did not move. It is not shipped.
+With slices it proposed between entries. That settled 16,900 a second against 16,200, in one run each, and the shares did not move. It was not shipped then, and [a later look](roots-at-their-limit.md) found that the followers need them too.
 
 The refunds at the limit are not traced. `root-load` now counts them by leg, and the few that we saw were all bids. From the code: an entry takes from each link in turn, so a busy bank's queue falls behind a quiet one's, and a bid waits only 250 ms for its seller. Real children's pings lengthen that wait, and their parties try again. The mocks do neither.

@@ -25,6 +25,7 @@ final class Applier {
   private long loaded;
 
   private long mostVisits;
+private long inputsApplied;
 
   Applier(Parts parts) {
     this.parts = parts;
@@ -42,7 +43,8 @@ final class Applier {
       results.add(apply(timeMillis, command, inputs, first));
       first += Inputs.countIn(command);
     }
-    parts.reception.endEntry();
+    inputsApplied += first;
+parts.reception.endEntry();
     parts.parties.endEntry();
     parts.links.endEntry();
     parts.journal.endEntry();
@@ -171,7 +173,11 @@ final class Applier {
     }
   }
 
-  long mostVisits() {
+  long inputsApplied() {
+return inputsApplied;
+}
+
+long mostVisits() {
     return mostVisits;
   }
 

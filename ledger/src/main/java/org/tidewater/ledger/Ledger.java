@@ -107,7 +107,12 @@ public final class Ledger implements StateMachine {
   }
 
   @Override
-  public long mostWorkOfAnEntry() {
+public long inputsApplied() {
+return applier.inputsApplied();
+}
+
+@Override
+public long mostWorkOfAnEntry() {
     return applier.mostVisits();
   }
 

@@ -53,6 +53,7 @@ final class HostedReplica {
   private Position awaitedOnDisk = Position.START;
   private long awakeUntilMillis;
   private long reportedIndex;
+private long countedInputs;
 
   /** {@code number} is its place among the host's replicas. */
   HostedReplica(HostContext loop, int number) {
@@ -363,11 +364,20 @@ final class HostedReplica {
     if (leading != null && !member.crossCheck().isDisputed()) {
       due = Math.min(due, leading.step(nowMillis));
     }
-    clients.tell();
-    due = Math.min(due, clients.dueMillis(nowMillis));
-    countOwnDiskAfterSync();
+    countInputs(leading == null);
+clients.tell();
+ due = Math.min(due, clients.dueMillis(nowMillis));
+ countOwnDiskAfterSync();
     due = Math.min(due, member.endTurn(nowMillis));
     return leading != null && due > nowMillis ? leading.onBeat(due, nowMillis) : due;
+  }
+
+  private void countInputs(boolean follows) {
+    long inputs = member.ledger().inputsApplied();
+    if (follows && loop.config().replicas().size() == 1) {
+      loop.budget().followed(Math.max(0, inputs - countedInputs)); // A copy counts from 0 again.
+    }
+    countedInputs = inputs;
   }
 
   private void countOwnDiskAfterSync() {

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.match;
 
+import org.tidewater.ledger.context.RecentCredits;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.HoldingLookahead;
 import org.tidewater.ledger.link.Link;
@@ -23,6 +24,7 @@ public final class VenueLookahead {
   private final UsedAttempts used;
   private final Decisions decisions;
   private final HoldingLookahead holdings;
+private final RecentCredits recentCredits;
 
   /** Null at the depository. The cash root's holdings are few, and stay in the cache. */
   private final @Nullable Hashes wanted;
@@ -33,7 +35,10 @@ public final class VenueLookahead {
   private final Digests outcomes;
   private final Digests buyers;
 
-  // Of each LOCK.
+  /** The assets of trades that may settle. */
+private final Digests credited;
+
+// Of each LOCK.
   private final long[] attempts;
   private final @Nullable Index[] attemptSets;
 
@@ -42,13 +47,14 @@ public final class VenueLookahead {
 
   private int found;
 
-  VenueLookahead(
-      Relay relay,
+  VenueLookahead(RecentCredits recentCredits, Relay relay,
       Matcher matcher,
       @Nullable Hashes wanted,
       HoldingLookahead holdings,
       int mostMessages) {
-    this.relay = relay;
+    this.recentCredits = recentCredits;
+this.credited = new Digests(mostMessages);
+this.relay = relay;
     this.records = relay.records();
     this.used = matcher.used();
     this.decisions = matcher.decisions();
@@ -118,7 +124,8 @@ public final class VenueLookahead {
       sum += wanted.touchRows(buyers) + loadDecisions(receivers);
     } else {
       noteHoldings(receivers);
-    }
+sum += recentCredits.touchKeys(credited) + recentCredits.touchRows(credited);
+}
     offers.clear();
     locks.clear();
     outcomes.clear();
@@ -172,7 +179,10 @@ public final class VenueLookahead {
       int payer = OpenRecord.payerSlot(rows, slots[i]);
       if (payer != Rows.NONE && !OpenRecord.isOwn(rows, slots[i])) {
         Asset asset = OpenRecord.asset(rows, slots[i]);
-        relay.noteOmnibus(payer, asset, holdings);
+        if (!recentCredits.isEmpty()) {
+credited.add(recentCredits.digestOf(asset));
+}
+relay.noteOmnibus(payer, asset, holdings);
         relay.noteOmnibus(OpenRecord.holderSlot(rows, slots[i]), asset, holdings);
       }
     }

@@ -32,4 +32,9 @@ public record Tuning(int segmentBytes, long logBytes, int retainedEntries, int b
   public long bulkMessages() {
     return logBytes / LOG_BYTES_A_BULK_MESSAGE;
   }
+
+  /** After entries of this size, a replica applies no more until its next turn. */
+  public int sliceBytes() {
+    return segmentBytes / 32;
+  }
 }

@@ -1,5 +1,6 @@
 package org.tidewater.replica.member;
 
+import org.tidewater.replica.log.Vote;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,12 @@ final class AppliedLog {
   private Position lastFilled;
   private LodgedWork lodged;
 
+  /** How many more bytes of entries it may apply before its next turn. */
+  private long sliceBytes;
+
+  /** Whether the last slice ended before the committed entries did. */
+  private boolean isCutShort;
+
   AppliedLog(
       RaftContext context,
       GroupMember.Listener listener,
@@ -98,7 +105,7 @@ final class AppliedLog {
   }
 
   long dueMillis(long nowMillis) {
-    return deferral.dueMillis(raft, nowMillis);
+    return awaitsSlice() ? nowMillis : deferral.dueMillis(raft, nowMillis);
   }
 
   /** Call it once the log has grown. */
@@ -108,6 +115,29 @@ final class AppliedLog {
 
   void applyCommitted() {
     var _ = applyCommitted(Long.MAX_VALUE);
+  }
+
+  /**
+   * The same, but under a settled leader it stops at the end of its slice. If it applied all that
+   * had committed, it would neither propose nor acknowledge meanwhile, and would then stand idle
+   * until the next entries had reached the disks. See journal/roots-at-their-limit.md.
+   */
+  void applySlice() {
+    if (raft.leader() != Vote.NOBODY && applied.term() == raft.term()) {
+      sliceBytes -= applyCommitted(sliceBytes);
+      isCutShort = raft.log().hasCommitted();
+    } else {
+      applyCommitted();
+    }
+  }
+
+  void beginSlice(long bytes) {
+    sliceBytes = bytes;
+  }
+
+  /** Whether it has left committed entries for its next turn. */
+  boolean awaitsSlice() {
+    return isCutShort && raft.log().hasCommitted();
   }
 
   long applyCommitted(long enoughBytes) {
@@ -124,6 +154,7 @@ final class AppliedLog {
     }
     if (bytes > 0 && !raft.log().hasCommitted()) {
       deferral.drained(context.clock().monotonicMillis());
+isCutShort = false;
     }
     return bytes;
   }

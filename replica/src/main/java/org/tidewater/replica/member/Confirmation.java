@@ -12,6 +12,8 @@ import org.tidewater.replica.consensus.RaftContext;
 import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.tidewater.replica.wire.PeerMessage;
 
 /**
@@ -29,6 +31,9 @@ public final class Confirmation {
   /** Peers that neither confirm nor dispute the books in this time are gone, and not just slow. */
   static final int GONE_MILLIS = 3_000;
 
+  /** More than a leader has entries in flight. A word that is dropped is asked for again. */
+  private static final int MOST_AHEAD = 32;
+
   private static final long NONE = -1;
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -43,6 +48,9 @@ public final class Confirmation {
 
     /** How far this leader has asked it. */
     long asked = NONE;
+
+    /** Its words on entries that this replica has yet to apply, oldest first. */
+    final Queue<PeerMessage.Check> ahead = new ArrayDeque<>();
   }
 
   private final RaftContext context;
@@ -146,12 +154,33 @@ public final class Confirmation {
       log.raft().learnCommitted(check.applied());
     }
     if (index > log.applied().index()) {
-      log.applyCommitted();
+      log.applySlice();
     }
     if (check.kind() == ASK) {
       peer.wanted = index;
       peer.told = Math.min(peer.told, index - 1);
     }
+    if (index > log.applied().index() && log.awaitsSlice() && peer.ahead.size() < MOST_AHEAD) {
+      peer.ahead.add(check);
+      wake.run();
+    } else {
+      compare(from, check);
+    }
+  }
+
+  private void compareWhatIsApplied() {
+    for (int from = 0; from < peers.size(); from++) {
+      // A difference may reset the peers.
+      while (peers.get(from).ahead.peek() instanceof PeerMessage.Check check
+          && (hasApplied(check.applied().index()) || !log.awaitsSlice())) {
+        compare(from, peers.get(from).ahead.remove());
+      }
+    }
+  }
+
+  private void compare(int from, PeerMessage.Check check) {
+    long index = check.applied().index();
+    Peer peer = peers.get(from);
     if (!crossCheck.remembers(index)) {
       return;
     }
@@ -190,8 +219,9 @@ public final class Confirmation {
       wanted = peer.wanted > peer.told ? Math.max(wanted, peer.wanted) : wanted;
     }
     if (wanted > log.applied().index()) {
-      log.applyCommitted();
+      log.applySlice();
     }
+    compareWhatIsApplied();
     long needed = leads ? log.applied().index() : Math.max(held.lastIndex(), unconfirmedSnapshot());
     if (needed > confirmed || wanted != NONE) {
       keep();

@@ -56,6 +56,8 @@ public final class GroupMember {
   private final Pact pact;
   private final CrossCheck crossCheck;
   private final AppliedLog log;
+  private final int sliceBytes;
+  private final Runnable wake;
   private final Confirmation confirmation;
   private final Copies copies;
   private final Gate gate;
@@ -81,6 +83,8 @@ public final class GroupMember {
       Listener listener,
       Runnable wake) {
     this.config = config;
+    this.wake = wake;
+    this.sliceBytes = host.tuning().sliceBytes();
     this.observer = ports.observer();
 
     RandomGenerator random = ports.randomness().stream("member/" + config.name());
@@ -220,7 +224,14 @@ public final class GroupMember {
         catchUp.startFetch(peer);
       }
     } else if (!isFollowing()) {
-      log.applyCommitted();
+      applySlice();
+    }
+  }
+
+  private void applySlice() {
+    log.applySlice();
+    if (log.awaitsSlice()) {
+      wake.run();
     }
   }
 
@@ -251,7 +262,7 @@ public final class GroupMember {
     confirmation.synced(position);
     boolean committed = raft().synced(position);
     if (committed) {
-      log.applyCommitted();
+      applySlice();
     }
     return committed;
   }
@@ -285,8 +296,9 @@ public final class GroupMember {
       return;
     }
     raft().runTimers(nowMillis, admission.mayStand(nowMillis));
-    if (!isFollowing()) {
-      log.applyCommitted();
+    log.beginSlice(sliceBytes);
+ if (!isFollowing() || log.awaitsSlice()) {
+      log.applySlice();
     }
     confirmation.step(nowMillis, readyLeader());
     gate.step(nowMillis, readyLeader());
@@ -335,7 +347,7 @@ public final class GroupMember {
 
   /** Whether {@link #applyCommitted} has work that should wait no longer. */
   public boolean hasUnapplied() {
-    return log.isDue();
+    return !log.awaitsSlice() && log.isDue();
   }
 
   /** Stops after the entry that brings their size to {@code enoughBytes}, and returns that size. */

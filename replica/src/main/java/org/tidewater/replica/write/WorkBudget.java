@@ -67,6 +67,14 @@ public final class WorkBudget {
     return new Share(wake);
   }
 
+  /**
+   * Counts what a follower that has the host to itself has applied. It would otherwise take over
+   * with the least budget, just when the trip to its last peer is longest.
+   */
+  public void followed(long appliedInputs) {
+    sampleInputs += appliedInputs;
+  }
+
   /** Lets in the batches that there is now room for. */
   public void endTurn(long workedMillis, long nowMillis) {
     sampleMillis += workedMillis;

@@ -43,6 +43,16 @@ class WorkBudgetTest {
   }
 
   @Test
+  void aFollowerTakesOverWithRoomForAsMuchAsItHasBeenApplying() {
+    for (int turn = 0; turn < 100; turn++) {
+      budget.followed(50_000);
+      budget.endTurn(100, 200L * turn);
+    }
+
+    assertThat(alder.roomForMessages()).isBetween(49_000L, 50_000L);
+  }
+
+  @Test
   void theSmallestBatchGoesFirstOnceThereIsRoom() {
     alderTakesAllAndBirchWaits();
     assertThat(cedar.admits(100, 0)).isFalse();
