@@ -25,7 +25,7 @@ final class Applier {
   private long loaded;
 
   private long mostVisits;
-private long inputsApplied;
+  private long inputsApplied;
 
   Applier(Parts parts) {
     this.parts = parts;
@@ -44,7 +44,7 @@ private long inputsApplied;
       first += Inputs.countIn(command);
     }
     inputsApplied += first;
-parts.reception.endEntry();
+    parts.reception.endEntry();
     parts.parties.endEntry();
     parts.links.endEntry();
     parts.journal.endEntry();
@@ -174,10 +174,10 @@ parts.reception.endEntry();
   }
 
   long inputsApplied() {
-return inputsApplied;
-}
+    return inputsApplied;
+  }
 
-long mostVisits() {
+  long mostVisits() {
     return mostVisits;
   }
 

@@ -107,12 +107,12 @@ public final class Ledger implements StateMachine {
   }
 
   @Override
-public long inputsApplied() {
-return applier.inputsApplied();
-}
+  public long inputsApplied() {
+    return applier.inputsApplied();
+  }
 
-@Override
-public long mostWorkOfAnEntry() {
+  @Override
+  public long mostWorkOfAnEntry() {
     return applier.mostVisits();
   }
 

@@ -72,8 +72,8 @@ public interface LedgerReader {
   /** The most of that which one entry has caused, with its timers. */
   long mostWorkOfAnEntry();
 
-/** Messages and other commands, since these books were opened. It is no part of the state. */
-long inputsApplied();
+  /** Messages and other commands, since these books were opened. It is no part of the state. */
+  long inputsApplied();
 
   Scales scales();
 

@@ -1,29 +1,31 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.book.Cause;
-import org.tidewater.ledger.posting.JournalLine;
-import org.tidewater.ledger.posting.JournalLines;
-import org.tidewater.protocol.value.Via;
-import java.util.ArrayList;
-import java.util.List;
-import org.tidewater.ledger.posting.Postings;
-import org.tidewater.ledger.view.Alarm;
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.protocol.value.Tree;
-import org.tidewater.ledger.command.Subtree;
-import org.tidewater.ledger.view.Locks;
-import org.tidewater.protocol.message.Message;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
-import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.book.Cause;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.posting.JournalLine;
+import org.tidewater.ledger.posting.JournalLines;
+import org.tidewater.ledger.posting.Postings;
+import org.tidewater.ledger.view.Alarm;
+import org.tidewater.ledger.view.Locks;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Via;
 
-/** A lock that is matched has no row of its own, and counts as it did. "beta" has bid to "alpha". */
+/**
+ * A lock that is matched has no row of its own, and counts as it did. "beta" has bid to "alpha".
+ */
 class MatchedPaymentTest {
   private final TestNetwork net = TestNetwork.standard();
   private Message.Lock bid;
@@ -31,7 +33,7 @@ class MatchedPaymentTest {
   @BeforeEach
   void matchABid() {
     net.bids = true;
-net.apply("bank2", new Command.SealKey(net.drawSecret()));
+    net.apply("bank2", new Command.SealKey(net.drawSecret()));
     net.fund("alpha", SHARE, 100);
     net.fund("beta", EURO, 5_000);
     net.fund("gamma", EURO, 5_000);

@@ -1,12 +1,12 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.config.Limits;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
-import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.config.Limits;
 
 /** A twin writes its postings as late as it may, on pages so small that its trails are long. */
 class PostingsBehindTest {
@@ -27,7 +27,9 @@ class PostingsBehindTest {
       }
       switch (round % 3) {
         case 0 -> net.fund("gamma", EURO, 1);
-        case 1 -> assertThat(net.withTwin("C").getLast().extents()).isEqualTo(net.ledgers.get("C").extents());
+        case 1 ->
+            assertThat(net.withTwin("C").getLast().extents())
+                .isEqualTo(net.ledgers.get("C").extents());
         default -> net.assertAtRest();
       }
     }

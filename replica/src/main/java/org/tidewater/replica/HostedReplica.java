@@ -53,7 +53,7 @@ final class HostedReplica {
   private Position awaitedOnDisk = Position.START;
   private long awakeUntilMillis;
   private long reportedIndex;
-private long countedInputs;
+  private long countedInputs;
 
   /** {@code number} is its place among the host's replicas. */
   HostedReplica(HostContext loop, int number) {
@@ -365,9 +365,9 @@ private long countedInputs;
       due = Math.min(due, leading.step(nowMillis));
     }
     countInputs(leading == null);
-clients.tell();
- due = Math.min(due, clients.dueMillis(nowMillis));
- countOwnDiskAfterSync();
+    clients.tell();
+    due = Math.min(due, clients.dueMillis(nowMillis));
+    countOwnDiskAfterSync();
     due = Math.min(due, member.endTurn(nowMillis));
     return leading != null && due > nowMillis ? leading.onBeat(due, nowMillis) : due;
   }

@@ -1,12 +1,12 @@
 package org.tidewater.replica;
 
-import org.tidewater.replica.wire.PeerMessage;
-import org.tidewater.ledger.command.Command;
-import org.tidewater.replica.config.Tuning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.replica.config.Tuning;
+import org.tidewater.replica.wire.PeerMessage;
 
 class FollowersBacklogTest {
   private final Rig rig = new Rig(1, 3, new Tuning(32_768, 1 << 20, 64, 2_000), Rig.CSD).settled();
@@ -42,7 +42,8 @@ class FollowersBacklogTest {
 
     assertThat(follower.status().appliedIndex()).isLessThan(last);
     assertThat(rig.sentSince(startMillis))
-        .anyMatch(frame -> frame.peerMessage() instanceof PeerMessage.Appended reply && reply.index() == last);
+        .anyMatch(frame ->
+            frame.peerMessage() instanceof PeerMessage.Appended reply && reply.index() == last);
     rig.runUntil(() -> follower.status().appliedIndex() >= last);
   }
 }

@@ -51,7 +51,7 @@ class LeadersBacklogTest {
   }
 
   @Test
- void aFollowerThatHasAppliedThemFirstNeedNotBeAskedAgain() {
+  void aFollowerThatHasAppliedThemFirstNeedNotBeAskedAgain() {
     rig.drop = frame -> frame.is(PeerMessage.Check.class);
 
     rig.runUntil(() -> answers.size() >= IN_FLIGHT - 1);

@@ -314,7 +314,8 @@ public final class CashVenue implements Venue {
 
   @Override
   public VenueLookahead lookahead(HoldingLookahead holdings, int mostMessages) {
-    return new VenueLookahead(context.recentCredits(), relay, matcher, wanted, holdings, mostMessages);
+    return new VenueLookahead(
+        context.recentCredits(), relay, matcher, wanted, holdings, mostMessages);
   }
 
   @Override

@@ -209,7 +209,8 @@ public final class SecuritiesVenue implements Venue {
 
   @Override
   public VenueLookahead lookahead(HoldingLookahead holdings, int mostMessages) {
-    return new VenueLookahead(context.recentCredits(), relay, matcher, null, holdings, mostMessages);
+    return new VenueLookahead(
+        context.recentCredits(), relay, matcher, null, holdings, mostMessages);
   }
 
   @Override

@@ -1,8 +1,8 @@
 package org.tidewater.ledger.match;
 
-import org.tidewater.ledger.context.RecentCredits;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.HoldingLookahead;
+import org.tidewater.ledger.context.RecentCredits;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.relay.OpenRecord;
 import org.tidewater.ledger.relay.Records;
@@ -24,7 +24,7 @@ public final class VenueLookahead {
   private final UsedAttempts used;
   private final Decisions decisions;
   private final HoldingLookahead holdings;
-private final RecentCredits recentCredits;
+  private final RecentCredits recentCredits;
 
   /** Null at the depository. The cash root's holdings are few, and stay in the cache. */
   private final @Nullable Hashes wanted;
@@ -36,9 +36,9 @@ private final RecentCredits recentCredits;
   private final Digests buyers;
 
   /** The assets of trades that may settle. */
-private final Digests credited;
+  private final Digests credited;
 
-// Of each LOCK.
+  // Of each LOCK.
   private final long[] attempts;
   private final @Nullable Index[] attemptSets;
 
@@ -47,14 +47,16 @@ private final Digests credited;
 
   private int found;
 
-  VenueLookahead(RecentCredits recentCredits, Relay relay,
+  VenueLookahead(
+      RecentCredits recentCredits,
+      Relay relay,
       Matcher matcher,
       @Nullable Hashes wanted,
       HoldingLookahead holdings,
       int mostMessages) {
     this.recentCredits = recentCredits;
-this.credited = new Digests(mostMessages);
-this.relay = relay;
+    this.credited = new Digests(mostMessages);
+    this.relay = relay;
     this.records = relay.records();
     this.used = matcher.used();
     this.decisions = matcher.decisions();
@@ -124,8 +126,8 @@ this.relay = relay;
       sum += wanted.touchRows(buyers) + loadDecisions(receivers);
     } else {
       noteHoldings(receivers);
-sum += recentCredits.touchKeys(credited) + recentCredits.touchRows(credited);
-}
+      sum += recentCredits.touchKeys(credited) + recentCredits.touchRows(credited);
+    }
     offers.clear();
     locks.clear();
     outcomes.clear();
@@ -180,9 +182,9 @@ sum += recentCredits.touchKeys(credited) + recentCredits.touchRows(credited);
       if (payer != Rows.NONE && !OpenRecord.isOwn(rows, slots[i])) {
         Asset asset = OpenRecord.asset(rows, slots[i]);
         if (!recentCredits.isEmpty()) {
-credited.add(recentCredits.digestOf(asset));
-}
-relay.noteOmnibus(payer, asset, holdings);
+          credited.add(recentCredits.digestOf(asset));
+        }
+        relay.noteOmnibus(payer, asset, holdings);
         relay.noteOmnibus(OpenRecord.holderSlot(rows, slots[i]), asset, holdings);
       }
     }

@@ -1,29 +1,7 @@
 package org.tidewater.ledger.link;
 
-import org.tidewater.protocol.value.Deadline;
-import org.tidewater.protocol.value.Scope;
-import org.tidewater.protocol.value.Terms;
-import org.tidewater.protocol.value.Tag;
-import org.tidewater.protocol.value.Tree;
-import org.tidewater.protocol.value.Proof;
-import org.tidewater.protocol.value.Seal;
-import org.tidewater.protocol.value.Direction;
-import org.tidewater.protocol.value.Kind;
-import org.tidewater.protocol.value.Cutoff;
-import org.tidewater.protocol.value.HashLock;
-import org.tidewater.protocol.value.Attempt;
-import org.tidewater.protocol.value.Amount;
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.protocol.value.Leg;
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.protocol.value.Secret;
-import org.tidewater.protocol.message.Message;
-import org.tidewater.protocol.message.MessageView;
-import org.tidewater.ledger.seal.Seals;
-import org.tidewater.ledger.context.RunningDigest;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
@@ -33,6 +11,28 @@ import java.util.TreeSet;
 import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
+import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.context.RunningDigest;
+import org.tidewater.ledger.seal.Seals;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.message.MessageView;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.Deadline;
+import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Proof;
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Seal;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
+import org.tidewater.protocol.value.Terms;
+import org.tidewater.protocol.value.Tree;
 
 /** Messages get in batches the seals, vias and memos that they would get one at a time. */
 class SealingTest {
@@ -83,7 +83,12 @@ class SealingTest {
     Leg leg = new Leg(Asset.of("EUR"), new Amount(500));
     Attempt attempt = new Attempt(new HashLock(11, 12, 13, -14), new Cutoff(9_000));
     ByteBuffer subject = ByteBuffer.allocate(64).putLong(11).putLong(12).putLong(13).putInt(-14);
-    subject.putInt(-3).putLong(7).putLong(2 * 9_000 + 1).putLong(leg.asset().packed()).putLong(-500);
+    subject
+        .putInt(-3)
+        .putLong(7)
+        .putLong(2 * 9_000 + 1)
+        .putLong(leg.asset().packed())
+        .putLong(-500);
     Cipher cbc = Cipher.getInstance("AES/CBC/NoPadding");
     cbc.init(
         Cipher.ENCRYPT_MODE,

@@ -1,6 +1,5 @@
 package org.tidewater.replica.member;
 
-import org.tidewater.replica.log.Vote;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -19,6 +18,7 @@ import org.tidewater.replica.log.LedgerImage;
 import org.tidewater.replica.log.Lineage;
 import org.tidewater.replica.log.LogReplay;
 import org.tidewater.replica.log.Position;
+import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.port.Background;
 import org.tidewater.replica.rejoin.Copy;
 import org.tidewater.replica.rejoin.Fork;
@@ -154,7 +154,7 @@ final class AppliedLog {
     }
     if (bytes > 0 && !raft.log().hasCommitted()) {
       deferral.drained(context.clock().monotonicMillis());
-isCutShort = false;
+      isCutShort = false;
     }
     return bytes;
   }

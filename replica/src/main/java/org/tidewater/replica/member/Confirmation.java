@@ -4,16 +4,16 @@ import static org.tidewater.replica.wire.PeerMessage.Check.Kind.ASK;
 import static org.tidewater.replica.wire.PeerMessage.Check.Kind.CONFIRMED;
 import static org.tidewater.replica.wire.PeerMessage.Check.Kind.KEPT;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.tidewater.replica.consensus.RaftContext;
 import org.tidewater.replica.consensus.RaftGroup;
 import org.tidewater.replica.log.Position;
 import org.tidewater.replica.log.Vote;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import org.tidewater.replica.wire.PeerMessage;
 
 /**

@@ -297,7 +297,7 @@ public final class GroupMember {
     }
     raft().runTimers(nowMillis, admission.mayStand(nowMillis));
     log.beginSlice(sliceBytes);
- if (!isFollowing() || log.awaitsSlice()) {
+    if (!isFollowing() || log.awaitsSlice()) {
       log.applySlice();
     }
     confirmation.step(nowMillis, readyLeader());
