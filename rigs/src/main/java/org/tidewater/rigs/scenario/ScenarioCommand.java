@@ -4,6 +4,7 @@ import org.tidewater.rigs.scenario.large.LargeLedger;
 import org.tidewater.rigs.scenario.large.LongDay;
 import org.tidewater.rigs.scenario.secrets.LostSecrets;
 import org.tidewater.rigs.scenario.timing.TimingLeak;
+import org.tidewater.rigs.scenario.timing.PartsLeak;
 import picocli.CommandLine.Command;
 
 /** Names the scenarios. Each is a subcommand with its own options. */
@@ -22,7 +23,7 @@ import picocli.CommandLine.Command;
       SilentMachine.class,
       LostSite.class,
       NoisyReaders.class,
-      TimingLeak.class,
+      TimingLeak.class, PartsLeak.class,
       LargeLedger.class,
       LongDay.class,
       Unmatched.class

@@ -1,5 +1,10 @@
 package org.tidewater.rigs.scenario.timing;
 
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.protocol.value.Tag;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
@@ -90,7 +95,20 @@ final class BareNetwork {
     return requireNonNull(nodes.get(ledger)).apply(command);
   }
 
-  /** Lets the firm and the market trade by name. */
+    Instruction instruct(LedgerName ledger, ClientId client, Reference reference, Order order) {
+    Secret secret = new Secret(random.nextLong(), random.nextLong(), 0, 0);
+    Result result =
+        apply(
+            ledger,
+            new Command.Instruct(
+                client, reference, order, secret, random.nextLong(), new Tag(random.nextLong())));
+    if (result instanceof Result.Accepted accepted) {
+      return accepted.instruction();
+    }
+    throw new IllegalStateException(ledger + " answered " + result);
+  }
+
+/** Lets the firm and the market trade by name. */
   void exchangeCards() {
     CardKeys firm = new CardKeys(LedgerKey.draw(random));
     CardKeys market = new CardKeys(LedgerKey.draw(random));

@@ -334,7 +334,7 @@ final class Round {
     return new PartyNames(null, new PartyName(counterparty.value()), terms);
   }
 
-  private static Order.Settle order(
+  static Order.Settle order(
       Side side, Split one, @Nullable Split other, Deadline deadline) {
     boolean cash = one.asset().tree() == Tree.CASH;
     return new Order.Settle(
@@ -350,15 +350,6 @@ final class Round {
   }
 
   private Instruction instruct(LedgerName ledger, Reference reference, Order order) {
-    Secret secret = new Secret(random.nextLong(), random.nextLong(), 0, 0);
-    Result result =
-        network.apply(
-            ledger,
-            new Command.Instruct(
-                CLIENT, reference, order, secret, random.nextLong(), new Tag(random.nextLong())));
-    if (result instanceof Result.Accepted accepted) {
-      return accepted.instruction();
-    }
-    throw new IllegalStateException(ledger + " answered " + result);
+    return network.instruct(ledger, CLIENT, reference, order);
   }
 }
