@@ -30,6 +30,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Rebuilding](rebuilding.md) | How can a ledger that has forgotten its last work learn it from its neighbours? |
 | [Wide disasters](wide-disasters.md) | How do both ends of a link compare their balances, and what did losing any set of ledgers show? |
 | [Lost matches](lost-matches.md) | How does a rebuilt ledger know which instructions were matched? |
+| [Parts](parts.md) | How can a short trade settle some of its value? It also has the design of netting rounds, which are not built. |
 | [Epochs](epochs.md) | What may a request from before a loss still do? |
 | [Guarding epochs](guarding-epochs.md) | How do we know that no old request acts? |
 | [The shape of `trade`](shape-of-trade.md) | How can a usual trade be one row and one path, and what goes in the next level? |

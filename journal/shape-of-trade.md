@@ -164,9 +164,8 @@ Everything new between two ledgers goes in one level, 3, which stays open until 
 |---|---|---|
 | The seal of a root's own transfer, passed down, and up again in testimony | Rebuilding a root with its child | Each link that it crosses. Without that, it stops there, as now |
 | A note with many bodies, sealed by a standard cipher | Trades with no common id | Only the two parties, if a parcel keeps its size. Otherwise every hop, in a new type |
-| `SPLIT`, in such a note | Parts | Only the two parties, but see `SEEK` |
+| `SPLIT`, in such a note | Parts | Only the two parties. [Each part is sought](parts.md#a-parts-secret) with the old `SEEK` |
 | Cum or ex, and the transaction type, in an offer and in a guess's terms | Matching on them | Only the two parties. A side that states neither keeps today's hash. Guesses that differ in them fall back to notes |
-| `SEEK` that returns several legs | Claiming parts | Every hop, before a trade may split |
 | `RECORD`, `PROCEEDS`, `RETIRE`, `PRESENT`, and events in `PUBLISHED` | Corporate actions | Every securities ledger, before the first announcement |
 | Events and steps in testimony, and a root's seal on a payment | Rebuilding across a corporate action | The same, and the link between the roots |
 | A keeper's feed from a follower | A root that sends its log once | The keeper |

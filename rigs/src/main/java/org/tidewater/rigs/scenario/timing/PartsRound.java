@@ -101,7 +101,7 @@ final class PartsRound implements BareNetwork.Tap {
   private final Asset asset;
   private final RandomGenerator random;
   private final BareNetwork network;
-  private final Map<HashLock, Deadline> locks = new HashMap<>();
+  private final Map<HashLock, Terms> locks = new HashMap<>();
   private final Map<Deadline, Long> settled = new HashMap<>();
   private final Set<Deadline> resumed = new HashSet<>();
   private final NavigableSet<Long> resumedMillis = new TreeSet<>();
@@ -185,16 +185,16 @@ final class PartsRound implements BareNetwork.Tap {
     if (from.equals(FIRM)
         && message instanceof Message.Lock lock
         && lock.terms().leg().asset().equals(asset)) {
-      locks.put(lock.attempt().hash(), lock.terms().deadline());
+      locks.put(lock.attempt().hash(), lock.terms());
       if (nowMillis >= creditsFromMillis && resumed.add(lock.terms().deadline())) {
         resumedMillis.add(nowMillis);
       }
     } else if (to.equals(FIRM) && message instanceof Message.Settled outcome) {
-      Deadline trade = locks.remove(outcome.attempt().hash());
+      Terms trade = locks.remove(outcome.attempt().hash());
       if (trade == null) {
         creditMillis.put(outcome.attempt().hash(), nowMillis);
       } else if (nowMillis < creditsFromMillis) {
-        settled.merge(trade, UNITS / parts, Long::sum);
+        settled.merge(trade.deadline(), trade.leg().amount().units(), Long::sum);
       }
     }
   }
