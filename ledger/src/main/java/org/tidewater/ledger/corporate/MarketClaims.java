@@ -29,7 +29,10 @@ record MarketClaims(Context context, Register register, OwnInstructions instruct
             ? instructions.find(origin.client(), origin.reference())
             : null;
     if (origin != null && trade != null && isCum(terms, trade, isAfterRecord) == isAfterRecord) {
-      long quantity = Math.abs(amount);
+      // A trade in parts may settle several of them on the wrong side.
+      ActionView.MarketClaim earlier =
+          one.claims.get(Distribution.keyOf(origin.client(), origin.reference()) + account.path());
+      long quantity = Math.abs(amount) + (earlier == null ? 0 : earlier.quantity());
       var claim =
           new ActionView.MarketClaim(
               terms.id(),

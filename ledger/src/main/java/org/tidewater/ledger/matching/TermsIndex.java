@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.table.Digests;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.protocol.value.Leg;
@@ -206,6 +207,10 @@ final class TermsIndex {
 
   private NavigableMap<Key, Integer> slotsOf(int pair) {
     return occupied.get(pair) ? requireNonNull(trees.get(pair)) : Collections.emptyNavigableMap();
+  }
+
+  long touch(Digests ids) {
+    return unfiled.touch(ids);
   }
 
   boolean hasAny(int pair) {

@@ -13,6 +13,7 @@ import org.tidewater.ledger.section.Section;
 import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.CardKey;
 import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.Secret;
 
 /**
  * Whose a card or a name is. A counterparty is one ledger for good: only its owner's cards continue
@@ -49,7 +50,11 @@ final class CardIndex {
 
   /** Or 0. A name that no card has now means the last counterparty to have had it. */
   int numberOf(PartyName name) {
-    int number = names.numberOf(name);
+    return numberOf(name, Names.digestOf(name, post.context.hasher()));
+  }
+
+  int numberOf(PartyName name, Secret digest) {
+    int number = names.numberOf(digest);
     if (number == SHARED) {
       return holderAsSpelt(name).map(holder -> holder.number).orElse(0);
     } else if (number != 0) {

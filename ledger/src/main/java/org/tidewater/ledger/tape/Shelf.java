@@ -2,6 +2,7 @@ package org.tidewater.ledger.tape;
 
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a ledger's sealed pages are. What a page holds depends only on the log, so reading one is
@@ -25,6 +26,11 @@ public interface Shelf {
    */
   default byte[] readUnchecked(Series series, long page, int offset, int length) {
     return Arrays.copyOfRange(read(series, page), offset, offset + length);
+  }
+
+  /** Null unless pages of postings may be made and written there. */
+  default @Nullable Behind behind() {
+    return null;
   }
 
   /** Reads postings that have moved to the object store. It may wait long, and on one thread. */
