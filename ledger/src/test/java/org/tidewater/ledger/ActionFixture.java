@@ -1,5 +1,7 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.config.Rules;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
@@ -46,11 +48,15 @@ abstract class ActionFixture extends RebuildFixture {
   long recordMillis;
 
   ActionFixture() {
-    super(network());
+    this(Rules.UNSTAMPED);
   }
 
-  static TestNetwork network() {
-    return new TestNetwork(
+  ActionFixture(Rules rules) {
+    super(network(rules));
+  }
+
+  private static TestNetwork network(Rules rules) {
+    return new TestNetwork(rules,
         Limits.DEFAULT,
         "cust1 M -",
         "cust2 M -",

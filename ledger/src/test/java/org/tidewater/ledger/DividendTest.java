@@ -239,6 +239,25 @@ class DividendTest extends ActionFixture {
   }
 
   @Test
+  void thePassWaitsForRoom() {
+    fundAgent(1_000);
+    announce();
+    pay();
+    Command.MemoryShare tight = new Command.MemoryShare(1 << 20, (1 << 20) * 86L / 100);
+    for (int repeats = 0; repeats < 3; repeats++) {
+      net.apply("alpha", tight);
+      net.pass(1_000);
+    }
+    assertThat(view("alpha").waitsFor()).isEqualTo(ActionView.Wait.MEMORY);
+    assertThat(net.health("alpha").alarms()).containsKey(Alarm.PAYOUT_HELD);
+    assertThat(dividends()).isEmpty();
+
+    net.pass(5_000);
+    assertThat(dividends()).isEqualTo(Map.of("alpha main", 370L));
+    assertAllPaid();
+  }
+
+  @Test
   void aWithdrawalLiftsTheGate() {
     announce();
     passUntil(recordMillis - 5_000);

@@ -89,7 +89,7 @@ final class Collector {
 
   /** Asks for the cash that these actions need. Returns when it is next to be called. */
   long run(List<Distribution> due) {
-    asking.keySet().removeIf(hash -> !instructions.isOpen(hash, true));
+    asking.values().removeIf(this::hasEnded);
     boolean isAsking = context.config().isFund() ? collect(due) : sell(due);
     long nowMillis = context.nowMillis();
     long retryMillis =
@@ -98,6 +98,15 @@ final class Collector {
     Link parent = requireNonNull(notices.parent());
     asking.replaceAll((_, one) -> one.nextMillis() <= nowMillis ? repeat(one, parent) : one);
     return asking.values().stream().mapToLong(Asking::nextMillis).reduce(nextMillis, Math::min);
+  }
+
+  /** An expiry is noticed only at a repeat, so that nothing inside can time the next sale. */
+  private boolean hasEnded(Asking one) {
+    Message.Present ticket = one.ticket();
+    return !instructions.isOpen(ticket.hash(), true)
+        && (context.config().isFund()
+            || one.nextMillis() <= context.nowMillis()
+            || !context.hasher().hash(sales.nextSecret(ticket.leg().asset())).equals(ticket.hash()));
   }
 
   private Asking repeat(Asking one, Link parent) {
@@ -238,11 +247,9 @@ final class Collector {
   /** Pays a fund that asks for just what it is owed, under the hash that it was given. */
   void pay(LedgerName fund, Message.Present ticket, List<Distribution> due) {
     for (Distribution one : due) {
-      if (one.fundsOwed.contains(fund)
-          && hashOf(one, fund).equals(ticket.hash())
+      if (one.owesFund(fund, ticket.leg().amount().units())
           && ticket.leg().asset().equals(one.terms().currency())
-          && ticket.leg().amount().units()
-              == one.terms().proceedsOf(one.children.getOrDefault(fund, 0L))
+          && hashOf(one, fund).equals(ticket.hash())
           && isNew(ticket)) {
         Order.Settle order =
             new Order.Settle(

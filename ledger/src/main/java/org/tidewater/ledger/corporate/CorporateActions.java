@@ -197,8 +197,10 @@ public final class CorporateActions implements RecordDates {
       } else if (currency != null && !context.config().isFund()) {
         collector.buy(ticket, currency);
       }
-    } else if (!isFromParent
-        && currency != null
+    } else if (isFromParent) {
+      // The depository has named a custodian, which holds no cash.
+      context.raise(Alarm.PAYING_AGENT_SHORT);
+    } else if (currency != null
         && book.omnibusOf(sender.neighbour()).balance(ticket.leg().asset())
             >= ticket.leg().amount().units()) {
       Link next =
@@ -281,7 +283,7 @@ public final class CorporateActions implements RecordDates {
       collector.gather();
       sales.posted(asset, amount, cause);
     } else if (cause.kind() == Cause.Kind.TRANSFER && proof != null) {
-      fundPayments.posted(proof, amount);
+      fundPayments.posted(proof, amount, requireNonNull(cause.receipt()).rebuilt());
     }
     wake();
   }

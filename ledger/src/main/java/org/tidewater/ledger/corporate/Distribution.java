@@ -123,6 +123,10 @@ final class Distribution {
     return children.containsKey(child) && !fundsOwed.contains(child);
   }
 
+  boolean owesFund(LedgerName fund, long units) {
+    return fundsOwed.contains(fund) && terms().proceedsOf(children.getOrDefault(fund, 0L)) == units;
+  }
+
   /** A confirmation from before it no longer counts. */
   void doubt(Doubt more) {
     if (more != Doubt.NONE && pass == Pass.TO_COME) {

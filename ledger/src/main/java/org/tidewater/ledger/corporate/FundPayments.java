@@ -23,13 +23,15 @@ record FundPayments(
     Collector collector,
     Sales sales) {
   /** A transfer has just been booked to {@code income}. */
-  void posted(Cause.Proof proof, long amount) {
+  void posted(Cause.Proof proof, long amount, boolean isRebuilt) {
     for (Distribution one : register.open()) {
       if (amount > 0 && proof.secret().equals(one.secret)) {
         one.secret = null;
       } else if (amount < 0 && one.stage() == ActionStage.DUE) {
         for (Link fund : unpaidFunds(one)) {
-          if (notices.secretOf(one, fund.neighbour()).equals(proof.secret())) {
+          // Only lost books can have paid what these have yet to offer.
+          if ((isRebuilt || one.owesFund(fund.neighbour(), -amount))
+              && notices.secretOf(one, fund.neighbour()).equals(proof.secret())) {
             notePaid(one, fund, -amount);
           }
         }

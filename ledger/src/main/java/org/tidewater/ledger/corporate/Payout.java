@@ -199,7 +199,7 @@ final class Payout {
 
   /** Returns whether it has taken a step, after which another action may be ready for a pass. */
   private boolean walk(List<Distribution> served) {
-    if (served.isEmpty()) {
+    if (served.isEmpty() || !hasRoom()) {
       return false;
     }
     int most = Math.max(1, steps / served.size());
@@ -213,6 +213,11 @@ final class Payout {
       served.forEach(one -> one.pass = Distribution.Pass.DONE);
     }
     return true;
+  }
+
+  /** A credit may open a holding, and the pass must leave room to trade in, as accounts do. */
+  private boolean hasRoom() {
+    return context.memory().hasRoomForAccount();
   }
 
   private void pay(Distribution one, List<AccountPath> paths, List<Account> accounts) {
@@ -273,6 +278,7 @@ final class Payout {
           .filter(child -> !one.children.containsKey(child.neighbour()))
           .forEach(child -> waits.add(certainty.ofChild(one, child)));
     }
+    waits.add(one.pass == Distribution.Pass.UNDER_WAY && !hasRoom() ? Wait.MEMORY : null);
     waits.add(one.isFunded && one.fundsOwed.isEmpty() ? null : Wait.CASH);
     return waits.stream().filter(Objects::nonNull).findFirst().orElse(null);
   }

@@ -1,5 +1,9 @@
 package org.tidewater.ledger.corporate;
 
+import java.util.Comparator;
+import java.util.Set;
+import java.util.TreeSet;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -45,10 +49,12 @@ final class Sales {
   /** Of each voucher, modulo 2^64. */
   private final Map<Asset, Long> sold = new TreeMap<>();
 
-  /** The leg in vouchers of each trade that has a leg in suspense, or one that is still sought. */
-  private final Map<HashLock, Stray> strays = new TreeMap<>();
+  /** The sides that have a leg in suspense, or one that is still sought. */
+  private final Set<Stray> strays =
+      new TreeSet<>(Comparator.comparing(Stray::hash).thenComparing(Stray::isSale));
 
-  private record Stray(Leg vouchers, boolean isSale) {}
+  /** One side of a trade in vouchers. A paying ledger that holds a security is both. */
+  private record Stray(HashLock hash, Leg vouchers, boolean isSale) {}
 
   Sales(Context context, Book book, Rebuild rebuild, Till till) {
     this.context = context;
@@ -81,7 +87,7 @@ final class Sales {
 
     Message.Seek seek = seekOf(hash, Direction.OUT, vouchers, Message.Seek.Knows.HASH);
     recogniseNext(vouchers.asset());
-    if (strays.containsKey(hash) || !isAnswered(seek)) {
+    if (strays.contains(new Stray(hash, vouchers, true)) || !isAnswered(seek)) {
       return false;
     }
     rebuild.searches().forget(seek);
@@ -101,7 +107,7 @@ final class Sales {
   void noteInSuspense(HashLock hash) {
     for (Settlement leg : rebuild.suspense().legsUnder(hash)) {
       if (leg.kind() == Kind.TRADE && Vouchers.currencyOf(leg.leg().asset()) != null) {
-        strays.putIfAbsent(hash, new Stray(leg.leg(), leg.isDebit()));
+        strays.add(new Stray(hash, leg.leg(), leg.isDebit()));
       }
     }
   }
@@ -115,7 +121,7 @@ final class Sales {
         return;
       }
       Amount amount = legs.getFirst().leg().amount();
-      strays.putIfAbsent(hash, new Stray(new Leg(voucher, amount), true));
+      strays.add(new Stray(hash, new Leg(voucher, amount), true));
       units += amount.units();
     }
   }
@@ -129,8 +135,8 @@ final class Sales {
           .map(Vouchers::of)
           .forEach(this::recogniseNext);
     }
-    for (HashLock hash : List.copyOf(strays.keySet())) {
-      Stray stray = requireNonNull(strays.get(hash));
+    for (Stray stray : List.copyOf(strays)) {
+      HashLock hash = stray.hash();
       Leg cash =
           new Leg(
               requireNonNull(Vouchers.currencyOf(stray.vouchers().asset())),
@@ -153,7 +159,7 @@ final class Sales {
                       : PAYING_AGENT);
       if (isWhole && isPlaced) {
         seeks.forEach(rebuild.searches()::forget);
-        strays.remove(hash);
+        strays.remove(stray);
       }
     }
     return strays.isEmpty();
@@ -161,11 +167,12 @@ final class Sales {
 
   /** At the depository: only one child buys vouchers. False while that cannot be told. */
   boolean handDownPurchases(Function<Asset, @Nullable Link> payers) {
-    for (HashLock hash : List.copyOf(strays.keySet())) {
-      Leg leg = requireNonNull(strays.get(hash)).vouchers();
+    for (Stray stray : List.copyOf(strays)) {
+      HashLock hash = stray.hash();
+      Leg leg = stray.vouchers();
       Link payer = payers.apply(requireNonNull(Vouchers.currencyOf(leg.asset())));
       if (rebuild.suspense().find(hash, Direction.IN, leg) == null) {
-        strays.remove(hash);
+        strays.remove(stray);
       } else if (payer != null && !rebuild.isAbsent(payer.neighbour())) {
         AccountPath omnibus = AccountPath.omnibusOf(payer.neighbour());
         var _ = rebuild.clear(new Clearing.Allocate(hash, leg.asset(), Direction.IN, omnibus));
@@ -197,11 +204,11 @@ final class Sales {
   void write(ByteWriter out) {
     out.writeList(sold.entrySet(), (one, _) -> one.getKey().write(out.writeLong(one.getValue())));
     out.writeList(
-        strays.entrySet(),
+        strays,
         (one, _) -> {
-          one.getKey().write(out);
-          one.getValue().vouchers().write(out);
-          out.writeBoolean(one.getValue().isSale());
+          one.hash().write(out);
+          one.vouchers().write(out);
+          out.writeBoolean(one.isSale());
         });
   }
 
@@ -210,8 +217,6 @@ final class Sales {
       long units = in.readLong();
       sold.put(Asset.read(in), units);
     }
-    for (int left = in.readCount(); left > 0; left--) {
-      strays.put(HashLock.read(in), new Stray(Leg.read(in), in.readBoolean()));
-    }
+    strays.addAll(in.readList(_ -> new Stray(HashLock.read(in), Leg.read(in), in.readBoolean())));
   }
 }

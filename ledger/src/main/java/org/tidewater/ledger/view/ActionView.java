@@ -56,10 +56,12 @@ public record ActionView(
     /** A position is below zero, or they do not add up to the parent's figure. */
     CORRECTION,
     /** A child is cut off by a rebuild, or runs a release that knows no corporate actions. */
-    CHILD;
+    CHILD,
+    /** The ledger is too near its memory limit to credit more accounts. */
+    MEMORY;
 
     public boolean needsOperator() {
-      return this == CONFIRMATION || this == CORRECTION || this == CHILD;
+      return this == CONFIRMATION || this == CORRECTION || this == CHILD || this == MEMORY;
     }
   }
 
