@@ -1,7 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.config.Rules;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
@@ -22,6 +20,7 @@ import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.config.Rules;
 import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.posting.JournalLines;
 import org.tidewater.ledger.posting.Postings;
@@ -56,7 +55,8 @@ abstract class ActionFixture extends RebuildFixture {
   }
 
   private static TestNetwork network(Rules rules) {
-    return new TestNetwork(rules,
+    return new TestNetwork(
+        rules,
         Limits.DEFAULT,
         "cust1 M -",
         "cust2 M -",

@@ -106,7 +106,10 @@ final class Collector {
     return !instructions.isOpen(ticket.hash(), true)
         && (context.config().isFund()
             || one.nextMillis() <= context.nowMillis()
-            || !context.hasher().hash(sales.nextSecret(ticket.leg().asset())).equals(ticket.hash()));
+            || !context
+                .hasher()
+                .hash(sales.nextSecret(ticket.leg().asset()))
+                .equals(ticket.hash()));
   }
 
   private Asking repeat(Asking one, Link parent) {

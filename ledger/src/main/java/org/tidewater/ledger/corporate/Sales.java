@@ -1,14 +1,13 @@
 package org.tidewater.ledger.corporate;
 
-import java.util.Comparator;
-import java.util.Set;
-import java.util.TreeSet;
-
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
