@@ -20,6 +20,7 @@ import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.config.Rules;
 import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.posting.JournalLines;
 import org.tidewater.ledger.posting.Postings;
@@ -46,11 +47,16 @@ abstract class ActionFixture extends RebuildFixture {
   long recordMillis;
 
   ActionFixture() {
-    super(network());
+    this(Rules.UNSTAMPED);
   }
 
-  static TestNetwork network() {
+  ActionFixture(Rules rules) {
+    super(network(rules));
+  }
+
+  private static TestNetwork network(Rules rules) {
     return new TestNetwork(
+        rules,
         Limits.DEFAULT,
         "cust1 M -",
         "cust2 M -",

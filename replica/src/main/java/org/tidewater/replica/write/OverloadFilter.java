@@ -18,6 +18,7 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
+import org.tidewater.replica.log.Requests;
 
 /**
  * Answers the requests that an overloaded ledger would put off, so that they cost no log entry. The
@@ -156,10 +157,7 @@ public final class OverloadFilter {
       send.accept(requests, done);
       return;
     }
-    List<Command.Request> rest = new ArrayList<>();
-    for (int i = putOff.nextClearBit(0); i < requests.size(); i = putOff.nextClearBit(i + 1)) {
-      rest.add(requests.get(i));
-    }
+    List<Command.Request> rest = Requests.without(requests, putOff);
     Consumer<Answer<List<Result>>> merge =
         answer -> {
           if (!(answer instanceof Answer.Ok<List<Result>>(List<Result> others))) {
