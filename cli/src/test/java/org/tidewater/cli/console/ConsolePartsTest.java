@@ -1,24 +1,17 @@
 package org.tidewater.cli.console;
-import static org.assertj.core.api.Assertions.assertThat;
+
 import static org.tidewater.cli.live.LiveNetwork.ALDER;
 import static org.tidewater.cli.live.LiveNetwork.BIRCH;
 import static org.tidewater.cli.live.LiveNetwork.CASH;
 import static org.tidewater.cli.live.LiveNetwork.SHARES;
+
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
-import java.time.LocalDate;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
-import org.openqa.selenium.Keys;
 import org.tidewater.api.json.InstructionRequest;
-import org.tidewater.api.text.SettlementDay;
-import org.tidewater.cli.live.LiveNetwork;
 import org.tidewater.api.json.MoveRequest;
+import org.tidewater.cli.live.LiveNetwork;
 
 @Timeout(300)
 class ConsolePartsTest extends ConsoleFixture {

@@ -1,22 +1,16 @@
 package org.tidewater.cli.files;
-import static java.nio.charset.StandardCharsets.UTF_8;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tidewater.cli.live.LiveNetwork.ACCOUNT;
 import static org.tidewater.cli.live.LiveNetwork.ALDER;
 import static org.tidewater.cli.live.LiveNetwork.BIRCH;
 import static org.tidewater.cli.live.LiveNetwork.CASH;
 import static org.tidewater.cli.live.LiveNetwork.SHARES;
+
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.time.LocalDate;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -24,19 +18,12 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
-import org.tidewater.api.json.Matching;
 import org.tidewater.api.json.MoveRequest;
-import org.tidewater.api.text.SettlementDay;
-import org.tidewater.cli.live.CommandRun;
 import org.tidewater.cli.live.LiveNetwork;
-import org.tidewater.cli.local.NodeProcess;
-import org.tidewater.files.iso.Writer;
 import org.tidewater.protocol.value.LedgerName;
-import org.xml.sax.SAXException;
 
 /** A trade in parts on a running network, as each of its clients sees it. */
 @Timeout(300)
@@ -117,7 +104,9 @@ class PartsLinkTest {
 
   private static void stock(String account, long shares) {
     live.client(ALDER).open(account).join();
-    live.client(ALDER).move(MoveRequest.of("for " + account, ACCOUNT, account, SHARES, shares)).join();
+    live.client(ALDER)
+        .move(MoveRequest.of("for " + account, ACCOUNT, account, SHARES, shares))
+        .join();
   }
 
   private static String sale(String id) {

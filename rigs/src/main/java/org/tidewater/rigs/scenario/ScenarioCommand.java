@@ -3,8 +3,8 @@ package org.tidewater.rigs.scenario;
 import org.tidewater.rigs.scenario.large.LargeLedger;
 import org.tidewater.rigs.scenario.large.LongDay;
 import org.tidewater.rigs.scenario.secrets.LostSecrets;
-import org.tidewater.rigs.scenario.timing.TimingLeak;
 import org.tidewater.rigs.scenario.timing.PartsLeak;
+import org.tidewater.rigs.scenario.timing.TimingLeak;
 import picocli.CommandLine.Command;
 
 /** Names the scenarios. Each is a subcommand with its own options. */
@@ -23,7 +23,8 @@ import picocli.CommandLine.Command;
       SilentMachine.class,
       LostSite.class,
       NoisyReaders.class,
-      TimingLeak.class, PartsLeak.class,
+      TimingLeak.class,
+      PartsLeak.class,
       LargeLedger.class,
       LongDay.class,
       Unmatched.class

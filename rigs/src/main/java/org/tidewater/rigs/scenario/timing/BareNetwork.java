@@ -1,10 +1,5 @@
 package org.tidewater.rigs.scenario.timing;
 
-import org.tidewater.ledger.command.ClientId;
-import org.tidewater.ledger.command.Instruction;
-import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.command.Reference;
-import org.tidewater.protocol.value.Tag;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
@@ -16,7 +11,11 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
 import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.view.Directory;
@@ -30,6 +29,7 @@ import org.tidewater.protocol.value.CardKey;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
 import org.tidewater.replica.seal.CardKeys;
 import org.tidewater.replica.seal.LedgerKey;
 
@@ -95,7 +95,7 @@ final class BareNetwork {
     return requireNonNull(nodes.get(ledger)).apply(command);
   }
 
-    Instruction instruct(LedgerName ledger, ClientId client, Reference reference, Order order) {
+  Instruction instruct(LedgerName ledger, ClientId client, Reference reference, Order order) {
     Secret secret = new Secret(random.nextLong(), random.nextLong(), 0, 0);
     Result result =
         apply(
@@ -108,7 +108,7 @@ final class BareNetwork {
     throw new IllegalStateException(ledger + " answered " + result);
   }
 
-/** Lets the firm and the market trade by name. */
+  /** Lets the firm and the market trade by name. */
   void exchangeCards() {
     CardKeys firm = new CardKeys(LedgerKey.draw(random));
     CardKeys market = new CardKeys(LedgerKey.draw(random));

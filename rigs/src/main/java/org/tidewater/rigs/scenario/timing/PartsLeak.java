@@ -1,66 +1,14 @@
 package org.tidewater.rigs.scenario.timing;
-import org.tidewater.ledger.command.PartRule;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
+
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.NavigableSet;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeSet;
-import java.util.function.LongSupplier;
-import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.tidewater.cli.command.Subcommand;
-import org.tidewater.ledger.command.Access;
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.ledger.command.ByName;
-import org.tidewater.ledger.command.ClientId;
-import org.tidewater.ledger.command.CommonId;
-import org.tidewater.ledger.command.Control;
-import org.tidewater.ledger.command.CredentialName;
-import org.tidewater.ledger.command.Grant;
-import org.tidewater.ledger.command.Instruction;
-import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.command.PartyNames;
+import org.tidewater.ledger.command.PartRule;
 import org.tidewater.ledger.command.PausePolicy;
-import org.tidewater.ledger.command.Reallocation;
-import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.command.Revision;
-import org.tidewater.ledger.command.Rights;
-import org.tidewater.ledger.command.Side;
-import org.tidewater.ledger.command.Split;
-import org.tidewater.ledger.command.Subtree;
-import org.tidewater.ledger.context.RecentCredits;
-import org.tidewater.ledger.liquidity.Pauses;
-import org.tidewater.ledger.table.Salt;
-import org.tidewater.protocol.ladder.Ladder;
-import org.tidewater.protocol.message.Message;
-import org.tidewater.protocol.value.Amount;
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.protocol.value.Deadline;
-import org.tidewater.protocol.value.Direction;
-import org.tidewater.protocol.value.HashLock;
-import org.tidewater.protocol.value.Kind;
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.protocol.value.Leg;
-import org.tidewater.protocol.value.PartyName;
-import org.tidewater.protocol.value.Scope;
-import org.tidewater.protocol.value.Secret;
-import org.tidewater.protocol.value.Tag;
-import org.tidewater.protocol.value.Terms;
-import org.tidewater.protocol.value.Ticket;
 import org.tidewater.protocol.value.Tree;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import static java.util.Objects.requireNonNull;
-import static org.tidewater.rigs.scenario.timing.BareNetwork.FIRM;
-import static org.tidewater.rigs.scenario.timing.BareNetwork.MARKET;
 
 /** {@code tidewater scenario parts-leak}. */
 @Command(
@@ -87,7 +35,15 @@ public final class PartsLeak extends Subcommand {
                 + "error: in a short account's balance, as a share of its trade.%n"
                 + "advantage: in telling which credits went to a short account.%n"
                 + "%5s  %-5s %-10s %12s %11s %9s%n",
-            seed, rounds, PartsRound.DESKS, "parts", "pause", "tree", "median error", "worst error", "advantage");
+            seed,
+            rounds,
+            PartsRound.DESKS,
+            "parts",
+            "pause",
+            "tree",
+            "median error",
+            "worst error",
+            "advantage");
     boolean holds = true;
     for (Tree tree : Tree.values()) {
       for (int parts : List.of(1, 4, PartRule.MOST_PARTS)) {

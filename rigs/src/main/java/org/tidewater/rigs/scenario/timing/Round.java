@@ -25,7 +25,6 @@ import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.PausePolicy;
 import org.tidewater.ledger.command.Reallocation;
 import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Side;
@@ -40,8 +39,6 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
-import org.tidewater.protocol.value.Secret;
-import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Ticket;
 import org.tidewater.protocol.value.Tree;
@@ -334,8 +331,7 @@ final class Round {
     return new PartyNames(null, new PartyName(counterparty.value()), terms);
   }
 
-  static Order.Settle order(
-      Side side, Split one, @Nullable Split other, Deadline deadline) {
+  static Order.Settle order(Side side, Split one, @Nullable Split other, Deadline deadline) {
     boolean cash = one.asset().tree() == Tree.CASH;
     return new Order.Settle(
         side, cash ? other : one, cash ? one : other, deadline, Scope.NETWORK, 0, null);
