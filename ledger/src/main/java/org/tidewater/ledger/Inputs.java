@@ -55,7 +55,7 @@ final class Inputs {
     this.relayed = new MessageView[messages.length];
     this.ahead = count < FEWEST_AHEAD ? null : lookahead;
     if (ahead != null) {
-      ahead.begin(timeMillis, messages.length);
+      ahead.begin(timeMillis);
     }
   }
 

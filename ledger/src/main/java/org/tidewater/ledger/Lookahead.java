@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.match.Venue;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.HoldingLookahead;
@@ -38,6 +39,7 @@ final class Lookahead {
   private final int mostInputs;
   private long nowMillis;
   private @Nullable VenueLookahead venue;
+private @Nullable Venue venueSeen;
 
   /** The keys of moves. Many ledgers have none. */
   private @Nullable Digests moves;
@@ -68,15 +70,16 @@ final class Lookahead {
     parties = role == Role.INSTITUTION ? parts.parties.lookahead(holdings, most) : null;
   }
 
-  /** Before an entry whose stretches have so many inputs. A rebuild may have replaced the venue. */
-  void begin(long timeMillis, int inputs) {
+  /** Before an entry. A rebuild may have replaced the venue. */
+  void begin(long timeMillis) {
     nowMillis = Math.max(timeMillis, context.nowMillis());
     Role role = context.config().role();
     if (role.isRoot()) {
-      venue =
-          trees
-              .venue(role.isIn(Tree.CASH) ? Tree.CASH : Tree.SECURITIES)
-              .lookahead(holdings, inputs);
+      Venue now = trees.venue(role.isIn(Tree.CASH) ? Tree.CASH : Tree.SECURITIES);
+      if (!now.equals(venueSeen)) {
+        venueSeen = now;
+        venue = now.lookahead(holdings, mostInputs);
+      }
     }
   }
 

@@ -47,7 +47,7 @@ public final class CashVenue implements Venue {
   private final Bridge toSecurities;
   private final LongSupplier lagBelowMillis;
   private final Matcher matcher;
-  private Hashes wanted;
+  private final Hashes wanted;
   private final Decisions decisions;
   private final Admission admission;
   private long nextWatermarkMillis;
@@ -349,7 +349,7 @@ public final class CashVenue implements Venue {
 
   @Override
   public void otherRootWentBack() {
-    wanted = new Hashes(context.salt());
+wanted.clear();
   }
 
   public Health.Attempts attempts() {

@@ -31,15 +31,20 @@ final class Hashes {
     }
   }
 
-  private final Rows<Void> rows = new Rows<>(Member.LAYOUT.words());
-  private final Index index = new Index();
+  private Rows<Void> rows = new Rows<>(Member.WIDTH);
+ private Index index = new Index();
   private final Salt salt;
 
   Hashes(Salt salt) {
     this.salt = salt;
   }
 
-  int size() {
+  void clear() {
+rows = new Rows<>(Member.WIDTH);
+index = new Index();
+}
+
+int size() {
     return rows.size();
   }
 

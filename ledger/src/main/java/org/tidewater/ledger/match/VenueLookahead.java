@@ -40,7 +40,7 @@ public final class VenueLookahead {
 
   // Of each LOCK.
   private final long[] attempts;
-  private final @Nullable Index[] attemptSets;
+  private final long[] cutoffs;
 
   /** Of the records that they name. Those that may settle come first. */
   private final int[] slots;
@@ -67,7 +67,7 @@ public final class VenueLookahead {
     this.outcomes = new Digests(mostMessages);
     this.buyers = new Digests(mostMessages);
     this.attempts = new long[mostMessages];
-    this.attemptSets = new Index[mostMessages];
+    this.cutoffs = new long[mostMessages];
     this.slots = new int[mostMessages];
   }
 
@@ -78,7 +78,7 @@ public final class VenueLookahead {
       offers.add(digest);
       noteBuyer(hash);
     } else if (message.type() == MessageView.Type.LOCK) {
-      attemptSets[locks.size()] = used.indexOf(message.cutoffMillis());
+      cutoffs[locks.size()] = message.cutoffMillis();
       attempts[locks.size()] = used.digestOf(hash, message.cutoffMillis());
       locks.add(digest);
       if (wanted == null) {
@@ -137,7 +137,7 @@ public final class VenueLookahead {
   private long loadKeys() {
     long sum = touch(outcomes) + touch(locks) + touch(offers);
     for (int i = 0; i < locks.size(); i++) {
-      Index set = attemptSets[i];
+      Index set = used.indexOf(cutoffs[i]);
       sum += set == null ? 0 : set.touch(attempts[i]);
     }
     sum += records.rows().touchFree(offers.size());

@@ -39,7 +39,7 @@ final class CutoffCounts {
   }
 
   private int home(long key) {
-    return WIDTH * (int) (((key * GOLDEN_RATIO) >>> 32) * slots >>> 32);
+    return WIDTH * (int) ((((key * GOLDEN_RATIO) >>> 32) * slots) >>> 32);
   }
 
   private int findOrMake(long key) {

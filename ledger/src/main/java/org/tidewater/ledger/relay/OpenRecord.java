@@ -326,8 +326,12 @@ public final class OpenRecord extends Row {
   }
 
   public Asset asset() {
-    return new Asset(get(ASSET));
-  }
+    return new Asset(packedAsset());
+}
+
+long packedAsset() {
+return get(ASSET);
+}
 
   long units() {
     return get(UNITS);

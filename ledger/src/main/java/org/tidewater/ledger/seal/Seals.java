@@ -40,11 +40,19 @@ public final class Seals {
   private static final byte OF_AN_INSTITUTION = 9;
 
   /** What a memo says. */
-  public record Match(Leg leg, int payer, int receiver) {
+  public record Match(long packedAsset, long units, int payer, int receiver) {
+    public Match(Leg leg, int payer, int receiver) {
+      this(leg.asset().packed(), leg.amount().units(), payer, receiver);
+    }
+
+    public Leg leg() {
+      return new Leg(new Asset(packedAsset), new Amount(units));
+    }
+
     /** Before it is masked. It is never zero. */
     public Memo plain() {
       long holders = (long) payer << Integer.SIZE | Integer.toUnsignedLong(receiver);
-      return new Memo(leg.asset().packed(), leg.amount().units(), holders);
+      return new Memo(packedAsset, units, holders);
     }
   }
 

@@ -108,30 +108,30 @@ class SealingTest {
     Leg leg = new Leg(Asset.of("EUR"), new Amount(1 + random.nextInt(1_000)));
     int code = random.nextInt();
     var subject = new Seals.Subject(9, link.sent(), attempt, Kind.TRADE, Direction.IN, leg);
-    switch (random.nextInt(5)) {
+    return switch (random.nextInt(5)) {
       case 0 -> {
         link.sendLocked(subject, Proof.NONE, code);
-        return new Message.Locked(Tree.CASH, attempt, Proof.NONE, seals.seal(subject, code));
+        yield new Message.Locked(Tree.CASH, attempt, Proof.NONE, seals.seal(subject, code));
       }
       case 1 -> {
         link.sendSettled(subject, secret, 8, code);
-        return new Message.Settled(
+        yield new Message.Settled(
             Tree.CASH, attempt, Direction.IN, secret, new Amount(8), seals.seal(subject, code));
       }
       case 2 -> {
         link.sendDecided(attempt.hash(), cutoffMillis, secret, new Seals.Match(leg, code, 3));
-        return new Message.Decided(attempt, secret, seals.memo(attempt, leg, code, 3));
+        yield new Message.Decided(attempt, secret, seals.memo(attempt, leg, code, 3));
       }
       case 3 -> {
         link.sendMatched(attempt.hash(), cutoffMillis, new Tag(4), new Seals.Match(leg, code, 3));
-        return new Message.Matched(attempt, new Tag(4), seals.memo(attempt, leg, code, 3));
+        yield new Message.Matched(attempt, new Tag(4), seals.memo(attempt, leg, code, 3));
       }
       default -> {
         Terms terms = new Terms(Kind.TRADE, Scope.NETWORK, leg, new Deadline(200_000));
         link.passUp(MessageView.of(new Message.Lock(attempt, terms)), code);
-        return new Message.Lock(
+        yield new Message.Lock(
             attempt, terms, Tag.NONE, Proof.NONE, seals.via(code, attempt.hash(), cutoffMillis));
-      }
-    }
-  }
+}
+};
+}
 }

@@ -25,8 +25,8 @@ import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /**
- * A {@link Message.Up} or a {@link Message.Down}, with its fields as plain numbers. Nearly all that
- * a hub hears is one of these, and it passes most on with a few bytes changed. Every field has been
+ * A {@link Message.Up} or a {@link Message.Down}, read where its bytes lie. Nearly all that a hub
+ * hears is one of these, and it passes most on with a few bytes changed. Every field has been
  * checked, and one that the type lacks reads as none.
  */
 public final class MessageView {
@@ -77,46 +77,18 @@ public final class MessageView {
   private final Tree tree;
   private final long cutoffMillis;
   private final boolean isOut;
-  private final Type type;
-
-  // Read once, and perhaps on another thread, since a ledger asks for each several times.
-  private final byte kind;
-  private final byte scope;
-  private final long asset;
-  private final long deadlineMillis;
-  private final long tag;
-  private final long proof;
-
-  /** Its units, or its balance. */
-  private final long amount;
-
-  /** Its via, or its seal. */
-  private final long mark;
 
   private MessageView(byte[] bytes, int start, Layout layout, HashLock hash, Tree tree) {
     this.bytes = bytes;
     this.start = start;
     this.layout = layout;
-    this.type = layout.type;
     this.hash = hash;
     this.tree = tree;
     this.cutoffMillis = word(layout.cutoff);
     this.isOut =
         layout.direction == Layout.ABSENT
-            ? type == Type.LOCK
+            ? layout.type == Type.LOCK
             : constant(DIRECTIONS, bytes[start + layout.direction]) == Direction.OUT;
-    boolean hasTerms = layout.terms != Layout.ABSENT;
-    this.kind = hasTerms ? bytes[start + layout.terms] : 0;
-    this.scope = hasTerms ? bytes[start + layout.terms + Layout.SCOPE] : 0;
-    this.asset = hasTerms ? word(layout.terms + Layout.ASSET) : 0;
-    this.deadlineMillis = hasTerms ? word(layout.terms + Layout.DEADLINE) : 0;
-    this.amount = word(hasTerms ? layout.terms + Layout.AMOUNT : layout.balance);
-    this.tag = word(layout.tag);
-    this.proof = word(layout.proof);
-    this.mark =
-        !layout.isMarked
-            ? 0
-            : type.goesUp() ? ByteReader.intAt(bytes, start + layout.end) : word(layout.end);
   }
 
   public static MessageView of(Message.Up message) {
@@ -150,11 +122,12 @@ public final class MessageView {
   /** Each value checks its own range. */
   private void check() {
     var _ = new Cutoff(cutoffMillis());
-    var _ = new Amount(amount);
+    var _ = new Amount(balance());
     if (layout.terms != Layout.ABSENT) {
       checkTerms();
     }
-    if ((layout.tag != Layout.ABSENT && !tag().isPresent()) || (layout.isMarked && mark == 0)) {
+    if ((layout.tag != Layout.ABSENT && !tag().isPresent())
+        || (layout.isMarked && !(type().goesUp() ? via().isPresent() : seal().isPresent()))) {
       throw new IllegalArgumentException("a tag or a mark is never zero");
     }
   }
@@ -173,7 +146,7 @@ public final class MessageView {
   }
 
   public Type type() {
-    return type;
+    return layout.type;
   }
 
   public Tree tree() {
@@ -203,11 +176,11 @@ public final class MessageView {
   }
 
   public Kind kind() {
-    return constant(KINDS, kind);
+    return constant(KINDS, bytes[start + layout.terms]);
   }
 
   public Scope scope() {
-    return Scope.ofByte(scope);
+    return Scope.ofByte(bytes[start + layout.terms + Layout.SCOPE]);
   }
 
   public Leg leg() {
@@ -215,23 +188,23 @@ public final class MessageView {
   }
 
   public Asset asset() {
-    return new Asset(asset);
+    return new Asset(word(layout.terms + Layout.ASSET));
   }
 
   public long units() {
-    return amount;
+    return word(layout.terms + Layout.AMOUNT);
   }
 
   public Deadline deadline() {
-    return new Deadline(deadlineMillis);
+    return new Deadline(word(layout.terms + Layout.DEADLINE));
   }
 
   public Tag tag() {
-    return new Tag(tag);
+    return new Tag(word(layout.tag));
   }
 
   public Proof proof() {
-    return new Proof(proof);
+    return new Proof(word(layout.proof));
   }
 
   /** Of a CLAIM or a SETTLED. */
@@ -244,19 +217,18 @@ public final class MessageView {
         ByteReader.longAt(bytes, at + 24));
   }
 
-  /** Of a SETTLED. */
   public long balance() {
-    return amount;
+    return word(layout.balance);
   }
 
   /** Of one that goes up. */
   public Via via() {
-    return new Via((int) mark);
+    return new Via(layout.isMarked ? ByteReader.intAt(bytes, start + layout.end) : 0);
   }
 
   /** Of one that comes down. */
   public Seal seal() {
-    return new Seal(mark);
+    return new Seal(layout.isMarked ? word(layout.end) : 0);
   }
 
   private long word(int field) {
