@@ -54,6 +54,7 @@ public final class Host implements AutoCloseable {
   private static final long APPLIED_BYTES_A_TURN = 32 << 10;
 
   private static final int SLOW_TURN_MILLIS = 500;
+  private static final int QUICK_SYNC_MILLIS = 3;
 
   private final HostContext loop;
   private final Switchover switchover;
@@ -254,6 +255,7 @@ public final class Host implements AutoCloseable {
       long now = loop.nowMillis();
       turnMillis = now;
       loop.stalls().setSlack(replicas.size() > 1 ? loop.tempo().slackMillis() : 0);
+      loop.outgoing().setQuickSyncs(loop.store().health().usualSyncMillis() <= QUICK_SYNC_MILLIS);
       gathering.step(now);
       long silentMillis = busyPeers.runTimers(now, suspect);
       loop.agenda().visit(now, stepper);
@@ -288,12 +290,19 @@ public final class Host implements AutoCloseable {
    * After a turn: until when input would only wait for a leader's next beat, or for a full machine.
    * A driver may leave it unread until then, and take it all at one waking. The next turn may be
    * due sooner.
+   *
+   * @param heeds the driver will still wake for the hosts that {@link #heed} names
    */
-  public long napUntilMillis() {
+  public long napUntilMillis(boolean heeds) {
     if (replicas.size() > 1) {
       return hadPackets ? loop.tempo().napUntilMillis(turnMillis) : 0;
     }
-    return loop.store().isIdle() ? replicas.getFirst().napUntilMillis() : 0;
+    return loop.store().isIdle() ? replicas.getFirst().napUntilMillis(heeds) : 0;
+  }
+
+  /** Names the hosts whose packets cannot wait for a beat. Only for a host of one replica. */
+  public void heed(Consumer<HostId> urgent) {
+    replicas.getFirst().heed(urgent);
   }
 
   private void releaseHeld() {

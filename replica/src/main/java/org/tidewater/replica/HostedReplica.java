@@ -1,5 +1,7 @@
 package org.tidewater.replica;
 
+import static java.util.Objects.requireNonNull;
+import java.util.function.Consumer;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -265,10 +267,20 @@ final class HostedReplica {
     awakeUntilMillis = loop.nowMillis() + AWAKE_MILLIS;
   }
 
-  long napUntilMillis() {
+  void heed(Consumer<HostId> urgent) {
+    members.forEach(urgent);
+    if (config.keeper() != null) {
+      urgent.accept(config.keeper().host());
+    }
+    if (leadership != null) {
+      leadership.heed(parent -> requireNonNull(uplink.hostsOf(parent)).forEach(urgent));
+    }
+  }
+
+  long napUntilMillis(boolean heeds) {
     return leadership == null || loop.nowMillis() < awakeUntilMillis
         ? 0
-        : leadership.napUntilMillis();
+        : leadership.napUntilMillis(heeds);
   }
 
   private void receive(int peer, PeerMessage message) {
@@ -367,7 +379,11 @@ final class HostedReplica {
     due = Math.min(due, clients.dueMillis(nowMillis));
     countOwnDiskAfterSync();
     due = Math.min(due, member.endTurn(nowMillis));
-    return leading != null && due > nowMillis ? leading.onBeat(due, nowMillis) : due;
+    if (leading == null) {
+      return due;
+    }
+    due = Math.min(due, leading.shareBookmarks(nowMillis));
+    return due > nowMillis ? leading.onBeat(due, nowMillis) : due;
   }
 
   private void countOwnDiskAfterSync() {

@@ -49,6 +49,7 @@ final class LeadersWork {
   private final SyncGauge syncs;
   private final DiskHealth disk;
   private final RecentPeak queueDelay = new RecentPeak();
+  private final Pace.Place place;
   private final Pace pace;
 
   /** Those that have come since the last step. */
@@ -90,8 +91,9 @@ final class LeadersWork {
     this.descent = descent;
     this.share = loop.budget().newShare(wake);
     this.intake = new Intake(raft.term(), loop.config().tuning().backlogRequests(), share);
+    this.place = place(ledger, loop);
     this.pace =
-        new Pace(place(ledger, loop), depth(ledger.config()), raft::distanceMillis, loop.tempo());
+        new Pace(place, depth(ledger.config()), raft::distanceMillis, loop.tempo());
     this.disk = loop.store().health();
     this.syncs = new SyncGauge(disk::usualSyncMillis, ledger.syncMillis());
   }
@@ -130,6 +132,11 @@ final class LeadersWork {
     return queuedMillis == Long.MAX_VALUE
         ? Long.MAX_VALUE
         : pace.dueMillis(entries.inFlight(), unseenMessages, queuedMillis);
+  }
+
+  /** The same, where that depends on nothing that an institution keeps to itself. */
+  long nextAppendMillis() {
+    return place == Pace.Place.HUB || place == Pace.Place.ROOT ? dueMillis() : Long.MAX_VALUE;
   }
 
   long unreadSinceMillis(long nowMillis) {

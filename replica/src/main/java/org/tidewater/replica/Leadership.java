@@ -1,5 +1,7 @@
 package org.tidewater.replica;
 
+import java.util.function.Consumer;
+import org.tidewater.ledger.config.Role;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -76,6 +78,7 @@ final class Leadership {
   private final LeadersWork work;
   private final LongUnaryOperator nextBookmarkMillis;
   private final RandomGenerator tags;
+  private final boolean isAlone;
 
   /** The last entry of findings. What may follow it depends on it, so nothing overlaps it. */
   private long findingsIndex;
@@ -104,6 +107,7 @@ final class Leadership {
     this.electedMillis = loop.nowMillis();
     this.peers = peers;
     this.tags = tags;
+    this.isAlone = loop.config().replicas().size() == 1;
     this.uplink = uplink;
     this.entries = new LeadersEntries(member, loop);
     this.gate = member.gate();
@@ -374,7 +378,7 @@ final class Leadership {
     long due = Math.min(cover.step(nextBookmarkMillis, nowMillis), lead(nowMillis));
     boolean current =
         guard.isOpen() && !ledger.recovery().awaitsParent() && cover.start().isStarted();
-    due = Math.min(due, cover.bookmarks().step(current, nextBookmarkMillis, nowMillis));
+    due = Math.min(due, cover.bookmarks().step(current, isAlone, nextBookmarkMillis, nowMillis));
     due = handover.isUnderWay() ? due : Math.min(due, childBookmarks.step(nowMillis));
     return Math.min(due, cover.flush(nowMillis));
   }
@@ -483,9 +487,25 @@ final class Leadership {
     return Math.min(due, work.dueMillis());
   }
 
-  /** Until when this leader could do nothing with more messages or batches. */
-  long napUntilMillis() {
-    return isIdle() && gate.isOpen() && !barriers.isBusy() ? work.napUntilMillis() : 0;
+  /** After its appends, so that both leave in one packet. Returns when more is due. */
+  long shareBookmarks(long nowMillis) {
+    return childBookmarks.tell(work.nextAppendMillis(), nowMillis);
+  }
+
+  /**
+   * Until when this leader could do nothing with more messages or batches. A busy one nearly always
+   * has a commit under way, so it can nap only if its driver {@code heeds} the answers.
+   */
+  long napUntilMillis(boolean heeds) {
+    boolean awaitsNothing = heeds ? !handover.isUnderWay() : isIdle() && gate.isOpen();
+    return awaitsNothing && !barriers.isBusy() ? work.napUntilMillis() : 0;
+  }
+
+  /** Names the parents whose answers its clients may be waiting for. Others have short beats. */
+  void heed(Consumer<LedgerName> parents) {
+    if (ledger.config().role() == Role.INSTITUTION) {
+      cover.asked(parents);
+    }
   }
 
   private boolean isIdle() {

@@ -1,5 +1,6 @@
 package org.tidewater.replica;
 
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.replica.Rig.CSD;
 import static org.tidewater.replica.Rig.RESERVE;
@@ -206,6 +207,57 @@ class BookmarksTest extends KeptNetwork {
   void aParentGetsAsManyOfOneSizeWhateverTheWork() {
     rig.run(1_000);
     assertThat(placedInTwoSeconds(20)).isEqualTo(placedInTwoSeconds(0)).hasSize(40);
+  }
+
+  @Test
+  void oneLeavesWithTheMessagesOfAnEntry() {
+    for (int trade = 0; trade < 5; trade++) {
+      rig.run(1_013);
+      long sinceMillis = rig.nowMillis;
+      assertTrades("trade" + trade);
+
+      List<Rig.Sent> up =
+          rig.sentSince(sinceMillis).stream()
+              .filter(frame -> frame.from().ledger().equals(SELLER))
+              .filter(frame -> frame.to().ledger().equals(CSD))
+              .toList();
+      long firstMillis =
+          up.stream()
+              .filter(one -> one.content() instanceof LinkFrame.Messages m && !m.messages().isEmpty())
+              .findFirst()
+              .orElseThrow()
+              .atMillis();
+      // The last one may still be awaiting its answer.
+      assertThat(up)
+          .filteredOn(frame -> frame.is(LinkFrame.Place.class))
+          .anyMatch(frame -> frame.atMillis() >= firstMillis && frame.atMillis() < firstMillis + 5);
+    }
+  }
+
+  @Test
+  void aSpareGetsThemInBatchesUntilTheOtherFollowerFallsSilent() {
+    rig.run(2_000);
+    List<Machine> followers = new ArrayList<>(rig.followers(CSD));
+    long sinceMillis = rig.nowMillis;
+    rig.run(2_000);
+    followers.sort(Comparator.comparing(one -> timesTold(one, sinceMillis)));
+    assertThat(timesTold(followers.getFirst(), sinceMillis)).isBetween(8L, 11L);
+    assertThat(timesTold(followers.getLast(), sinceMillis)).isGreaterThanOrEqualTo(40);
+
+    followers.getLast().paused = true;
+    rig.run(200);
+    long pausedMillis = rig.nowMillis;
+    rig.run(2_000);
+
+    assertThat(timesTold(followers.getFirst(), pausedMillis)).isGreaterThanOrEqualTo(40);
+  }
+
+  private long timesTold(Machine follower, long sinceMillis) {
+    return rig.sentSince(sinceMillis).stream()
+        .filter(frame -> frame.to().equals(follower) && frame.is(PeerMessage.Bookmarked.class))
+        .map(Rig.Sent::atMillis)
+        .distinct()
+        .count();
   }
 
   private List<String> placedInTwoSeconds(int writes) {

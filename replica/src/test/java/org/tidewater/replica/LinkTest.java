@@ -1,5 +1,6 @@
 package org.tidewater.replica;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -64,11 +65,31 @@ class LinkTest {
     assertThat(napsWithin(rig, buyer, 240)).isFalse();
   }
 
+  @Test
+  void aLeaderWhoseCommitIsUnderWayNapsOnlyIfItsFollowersCanWakeIt() {
+    Rig rig = Orders.funded(Rig.network(1));
+    Machine buyer = rig.leader(Rig.BUYER);
+    for (int i = 0; i < 80; i++) {
+      Orders.trade(rig, "busy" + i);
+    }
+    rig.drop = frame -> frame.to().equals(buyer) && frame.is(PeerMessage.Appended.class);
+    rig.runUntil(() -> buyer.status().lastIndex() > buyer.status().appliedIndex());
+    buyer.replica().submit(List.of(Orders.open("held")), _ -> {});
+    rig.run(2);
+
+    assertThat(buyer.host.napUntilMillis(false)).isZero();
+    assertThat(buyer.host.napUntilMillis(true)).isGreaterThan(rig.nowMillis);
+    List<HostId> heeded = new ArrayList<>();
+    buyer.host.heed(heeded::add);
+    assertThat(heeded)
+        .containsAll(rig.followers(Rig.BUYER).stream().map(one -> one.config.id()).toList());
+  }
+
   private static boolean napsWithin(Rig rig, Machine machine, int millis) {
     boolean naps = false;
     for (int i = 0; i < millis && !naps; i++) {
       rig.run(1);
-      naps = machine.host.napUntilMillis() > rig.nowMillis;
+      naps = machine.host.napUntilMillis(false) > rig.nowMillis;
     }
     return naps;
   }

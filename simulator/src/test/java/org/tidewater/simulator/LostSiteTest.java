@@ -1,5 +1,8 @@
 package org.tidewater.simulator;
 
+import org.tidewater.replica.Replica;
+import org.tidewater.protocol.value.Tree;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -43,6 +46,29 @@ class LostSiteTest {
     sim.runFor(3_000);
 
     assertThat(trades).allMatch(Deal::isSettled);
+    sim.finish();
+  }
+
+  @Test
+  void aDistantBanksUncoveredChildrenDoNotFillItsLogWithTheirTags() {
+    TopologyBuilder sketch = TopologyBuilder.ofInstitutions("alice");
+    for (int child = 0; child < 24; child++) {
+      sketch.institution("child-" + child, "alice-custodian", "alice-bank");
+    }
+    Simulation sim = Simulation.start(Layout.of(sketch).kept(false), 1);
+    FailoversInTurnTest.setRoundTrip(sim, 20);
+    sim.runFor(2_000);
+    LedgerName bank = sim.ledger("alice-bank");
+    for (LedgerName child : sim.cluster().topology().children(bank, Tree.CASH)) {
+      sim.faults().ofKeepers().cut(child, true, true);
+    }
+    sim.runFor(3_000);
+    Replica leader = sim.leader("alice-bank").replica(bank).orElseThrow();
+    long before = leader.status().lastIndex();
+
+    sim.runFor(1_000);
+
+    assertThat(leader.status().lastIndex() - before).isBetween(20L, 70L);
     sim.finish();
   }
 }

@@ -453,6 +453,11 @@ public final class RaftGroup {
     return Objects.requireNonNull(leading).owesAny(nowMillis);
   }
 
+  /** Whether this leader's commits usually wait for that follower. */
+  public boolean countsOn(int peer) {
+    return leading != null && !leading.follower(peer).spare;
+  }
+
   /** Whether this leader is keeping that follower up to date for a client. */
   public boolean attends(int peer) {
     return leading != null && now() < leading.follower(peer).attendedUntilMillis;

@@ -108,6 +108,15 @@ final class BookmarkLine {
     }
   }
 
+  boolean isAsking() {
+    return question != null;
+  }
+
+  /** When messages last left for that parent. */
+  long sentMillis() {
+    return end.sentMillis();
+  }
+
   /** Whether this leader has heard what the parent holds. */
   boolean isRead() {
     return read;

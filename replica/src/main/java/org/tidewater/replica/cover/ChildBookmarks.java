@@ -38,6 +38,7 @@ public final class ChildBookmarks {
   private final int term;
   private final HeldBookmarks held;
   private final Proposer proposer;
+  private final Untold untold;
 
   /** When each child last placed one, the longest silent first. */
   private final SequencedMap<LedgerName, Long> unlogged = new LinkedHashMap<>();
@@ -58,6 +59,7 @@ public final class ChildBookmarks {
     this.term = member.raft().term();
     this.held = member.childBookmarks();
     this.proposer = proposer;
+    this.untold = new Untold(member, held.replicas());
     this.recall = new BookmarkRecall(held, member.self(), term, nowMillis);
   }
 
@@ -86,7 +88,7 @@ public final class ChildBookmarks {
   private void share(LedgerName child, LinkFrame.Placed answer, Consumer<LinkFrame> reply) {
     var news = new HeldBookmark(child, answer.held(), held.loggedOf(child), term, ++shared);
     held.hold(news);
-    held.tellPeers(new PeerMessage.Bookmarked(news));
+    untold.add(news);
     Sharing last = sharing.get(child);
     // Followers may be slower than the child is to repeat itself.
     boolean isRepeat = last != null && last.answer().equals(answer);
@@ -117,6 +119,7 @@ public final class ChildBookmarks {
       open.holders().set(holder);
       if (held.isMajority(open.holders().cardinality())) {
         sharing.remove(child);
+        untold.heldBy(open.holders());
         open.reply().accept(open.answer());
       }
     }
@@ -138,6 +141,11 @@ public final class ChildBookmarks {
   private void log(Map<LedgerName, Bookmark> byChild, Runnable then) {
     var entry = new Logging(proposer.propose(new Protecting.Bookmarks(byChild)), then);
     byChild.keySet().forEach(child -> logging.put(child, entry));
+  }
+
+  /** Sends followers what they should hold. {@code appendMillis} is when an entry is next due. */
+  public long tell(long appendMillis, long nowMillis) {
+    return untold.tell(!sharing.isEmpty(), appendMillis, nowMillis);
   }
 
   /** Returns when more is due. */

@@ -1,5 +1,6 @@
 package org.tidewater.replica.cover;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.LongUnaryOperator;
@@ -78,6 +79,14 @@ public final class Coverage {
 
   public OwnBookmarks bookmarks() {
     return bookmarks;
+  }
+
+  /** Names the parents that owe it an answer about a bookmark or a tag. */
+  public void asked(Consumer<LedgerName> parents) {
+    bookmarks.asked(parents);
+    if (holder != null && holder.isAsking()) {
+      parents.accept(holder.neighbour());
+    }
   }
 
   public FundCount funds() {

@@ -1,5 +1,6 @@
 package org.tidewater.replica.cover;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
@@ -19,6 +20,12 @@ import org.tidewater.replica.wire.LinkFrame;
  * books that have lost such work are found out, even if the keeper has lost it too.
  */
 public final class OwnBookmarks {
+  /** A busy hub sends messages more often than bookmarks are worth. */
+  private static final int LEAST_RIDING_GAP_MILLIS = 35;
+
+  /** A busy leaf's next entry, and so its next messages, come within this time. */
+  private static final int MOST_RIDING_GAP_MILLIS = 100;
+
   private record Deferred(LedgerName parent, Class<?> kind) {}
 
   private final GroupMember member;
@@ -37,6 +44,7 @@ public final class OwnBookmarks {
 
   private @Nullable Reached cleared;
   private long beatMillis;
+  private long rodeMillis = -LEAST_RIDING_GAP_MILLIS;
   private long loggedIndex;
 
   /** Work up to here may have been confirmed with no bookmark. */
@@ -108,9 +116,10 @@ public final class OwnBookmarks {
   /**
    * Only books that are {@code current} place any. Returns when more is due.
    *
+   * @param mayRide whether they may leave with messages, and not only on the beat
    * @param beatAfter must not depend on the ledger's local work, which the parent would then see
    */
-  public long step(boolean current, LongUnaryOperator beatAfter, long nowMillis) {
+  public long step(boolean current, boolean mayRide, LongUnaryOperator beatAfter, long nowMillis) {
     if (lines.isEmpty()) {
       return Long.MAX_VALUE;
     }
@@ -127,9 +136,16 @@ public final class OwnBookmarks {
     long due = resumeDeferred() ? nowMillis : Long.MAX_VALUE;
     if (current && sound) {
       follow();
-      if (nowMillis >= beatMillis) {
+      long rideMillis = mayRide ? rideMillis() : Long.MAX_VALUE;
+      if (nowMillis >= rideMillis) {
+        rodeMillis = nowMillis;
+        beatMillis = nowMillis + MOST_RIDING_GAP_MILLIS;
+        place(nowMillis);
+      } else if (nowMillis >= beatMillis) {
         beatMillis = beatAfter.applyAsLong(nowMillis);
         place(nowMillis);
+      } else {
+        due = Math.min(due, rideMillis);
       }
       openGate(nowMillis);
       due = Math.min(due, beatMillis);
@@ -140,6 +156,27 @@ public final class OwnBookmarks {
       due = Math.min(due, line.step(nowMillis));
     }
     return due;
+  }
+
+  /**
+   * Messages leave just when an entry has been cleared, so a bookmark that goes with them covers it
+   * at once, and costs no packet or waking. The parent sees that moment in any case.
+   */
+  private long rideMillis() {
+    BookmarkLine line = lines.getFirst();
+    if (line.isAsking() || line.sentMillis() <= rodeMillis) {
+      return Long.MAX_VALUE;
+    }
+    boolean isTooSoon = line.sentMillis() < rodeMillis + LEAST_RIDING_GAP_MILLIS;
+    return isTooSoon ? rodeMillis + MOST_RIDING_GAP_MILLIS / 2 : 0;
+  }
+
+  void asked(Consumer<LedgerName> parents) {
+    for (BookmarkLine line : lines) {
+      if (line.isAsking()) {
+        parents.accept(line.parent());
+      }
+    }
   }
 
   /** Returns whether there were any. */

@@ -1,5 +1,6 @@
 package org.tidewater.replica.cover;
 
+import org.tidewater.protocol.value.LedgerName;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CoverTag;
@@ -38,6 +39,10 @@ final class RefereeLine {
       return true;
     }
     return false;
+  }
+
+  LedgerName neighbour() {
+    return end.link().neighbour();
   }
 
   void drop() {

@@ -54,6 +54,7 @@ public final class LinkEnd {
   private Clearance clearance;
   private long acknowledged;
   private long sent;
+  private long sentMillis = Long.MIN_VALUE;
 
   /** How far {@link #sent} has been set back in all, and where it last stood before that. */
   private long rewound;
@@ -130,6 +131,11 @@ public final class LinkEnd {
 
   public long acknowledged() {
     return acknowledged;
+  }
+
+  /** When messages last left. */
+  public long sentMillis() {
+    return sentMillis;
   }
 
   /** How long the neighbour may be silent before its other replicas are asked who leads. */
@@ -290,6 +296,7 @@ public final class LinkEnd {
       long last = Math.min(clearance.position(), acknowledged + WINDOW);
       while (sent < last) {
         sendMessages(link.after(sent, (int) Math.min(FRAME, last - sent)));
+        sentMillis = nowMillis;
       }
     }
     if (receipts.position() > toldReceived) {

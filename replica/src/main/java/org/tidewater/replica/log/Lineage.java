@@ -26,8 +26,11 @@ public record Lineage(List<Position> termEnds) {
 
   /** A term has one leader, which wrote each entry of it on top of all its earlier ones. */
   public boolean includes(Position applied, Position entry) {
-    return Stream.concat(Stream.of(applied), termEnds.reversed().stream())
-        .anyMatch(end -> end.term() == entry.term() && end.index() >= entry.index());
+    Position end = applied;
+    for (int earlier = termEnds.size(); end.term() > entry.term() && earlier > 0; ) {
+      end = termEnds.get(--earlier);
+    }
+    return end.term() == entry.term() && end.index() >= entry.index();
   }
 
   public void write(ByteWriter out) {

@@ -92,6 +92,10 @@ public final class HeldBookmarks {
     context.others().forEach(peer -> context.peers().send(peer, message));
   }
 
+  public int replicas() {
+    return context.size();
+  }
+
   public boolean isMajority(int replicas) {
     return replicas >= context.majority();
   }

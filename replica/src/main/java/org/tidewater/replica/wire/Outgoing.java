@@ -34,6 +34,11 @@ public final class Outgoing {
   private final Set<HostId> greetedHeld = new HashSet<>();
   private final Map<List<HostId>, List<HostId>> hostLists = new HashMap<>();
   private long frames;
+  private boolean quickSyncs;
+
+  public void setQuickSyncs(boolean quick) {
+    quickSyncs = quick;
+  }
 
   /** One list for all ledgers on those hosts, so that it stays in the cache. */
   public List<HostId> shared(List<HostId> hosts) {
@@ -59,6 +64,9 @@ public final class Outgoing {
         // An append that overtook a greeting would reach a peer that cannot yet answer it.
         boolean waits =
             !mayLeaveEarly(frame) || (frame instanceof Frame.Peer && isGreeted(late.host));
+        // It would cost a packet and a waking to come a moment before the answer to an append.
+        waits |=
+            quickSyncs && frame instanceof Frame.Peer(_, PeerMessage.Holds _) && late.isOpen();
         if (frame instanceof Frame.Hello) {
           greetedNext.add(late.host);
         }
@@ -157,6 +165,10 @@ public final class Outgoing {
 
       Destination(HostId host) {
         this.host = host;
+      }
+
+      boolean isOpen() {
+        return packet.size() > 0;
       }
 
       void close() {

@@ -219,7 +219,9 @@ public final class Pace {
       return 1;
     }
     host.follow();
-    return place.holds() ? host.stretch() : Math.min(host.stretch(), 1);
+    // Many processes queue for a core long before their machine is full.
+    double stretch = Math.max(host.stretch(), followsHost() ? 0 : host.crowdedStretch());
+    return place.holds() ? stretch : Math.min(stretch, 1);
   }
 
   private boolean followsHost() {

@@ -106,6 +106,12 @@ public final class Tempo {
     return stretch;
   }
 
+  /** The same where each ledger is a process: at most 1, which it reaches a doubling sooner. */
+  double crowdedStretch() {
+    double doublings = Math.max(0, (lastPercent - ROOMY_PERCENT) / PERCENT_A_DOUBLING + 1);
+    return Math.min(1, LEAST_STRETCH * Math.pow(2, doublings));
+  }
+
   /**
    * The hubs' beat. Every other on the host is a multiple, so that they share syncs and packets.
    */

@@ -103,11 +103,12 @@ class PaceTest {
 
   @ParameterizedTest
   @CsvSource({
-    "LEAF, 20, 55, 16",
-    "LEAF, 20, 67, 32",
+    "LEAF, 20, 43, 16",
+    "LEAF, 20, 55, 32",
+    "LEAF, 20, 67, 65",
     "LEAF, 20, 79, 65",
     "LEAF, 20, 100, 130",
-    "HUB, 20, 55, 4",
+    "HUB, 20, 43, 4",
     "HUB, 20, 100, 16",
     "LEAF, 1, 100, 65"
   })

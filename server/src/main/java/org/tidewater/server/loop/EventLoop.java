@@ -1,5 +1,6 @@
 package org.tidewater.server.loop;
 
+import java.util.function.LongConsumer;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -53,6 +54,8 @@ public final class EventLoop implements AutoCloseable {
   private final ManualIoEventLoop netty;
   private LongSupplier turn = () -> Long.MAX_VALUE;
   private LongSupplier napUntil = () -> 0;
+  private LongConsumer sleep =
+      millis -> LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
 
   /** Starts the thread. An exception that ends it goes to {@code onFailure}. */
   public EventLoop(String name, Clock clock, Consumer<Throwable> onFailure) {
@@ -94,6 +97,23 @@ public final class EventLoop implements AutoCloseable {
     netty.execute(() -> {
       this.turn = turn;
       this.napUntil = napUntil;
+    });
+  }
+
+  /** Whether it can nap and yet hear some connections. */
+  public boolean canHeed() {
+    return EPOLL && socketLoop == this;
+  }
+
+  /** Only if it {@link #canHeed}. Before each nap, {@code chooser} says whose input ends it. */
+  public void heed(Consumer<Ears> chooser) {
+    netty.execute(() -> {
+      Ears ears = new Ears();
+      sleep =
+          millis -> {
+            chooser.accept(ears);
+            ears.sleep(Math.toIntExact(millis));
+          };
     });
   }
 
@@ -201,7 +221,7 @@ public final class EventLoop implements AutoCloseable {
   /** The turn may have left replies to flush, so it sleeps only once there is nothing to do. */
   private void nap(long millis) {
     if (take(DO_NOT_WAIT) == 0) {
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
+      sleep.accept(millis);
       take(DO_NOT_WAIT);
     }
   }

@@ -211,6 +211,10 @@ final class RunningHost implements AutoCloseable {
     AlarmLog alarms = new AlarmLog(host.replicas(), clock);
     MemoryWatch memory = new MemoryWatch(host.replicas(), clock, MemoryBudget.OWN);
     IntConsumer onAdvance = marks::note;
+    boolean heeds = loop.canHeed() && host.replicas().size() == 1;
+    if (heeds) {
+      loop.heed(ears -> host.heed(peer -> ears.add(connections.network().from(peer))));
+    }
     loop.drive(
         () -> {
           long dueMillis = host.turn();
@@ -220,7 +224,7 @@ final class RunningHost implements AutoCloseable {
           marks.keep();
           return Math.min(dueMillis, marks.sync(background, clock.monotonicMillis()));
         },
-        host::napUntilMillis);
+        () -> host.napUntilMillis(heeds));
     LOG.info(
         "{} serves peers on {} and clients on {}",
         config.host(),

@@ -300,6 +300,11 @@ public final class PeerNetwork implements Network {
     }
   }
 
+  /** The connection on which that host's packets come, if there is one. */
+  public @Nullable Channel from(HostId host) {
+    return inbound.get(host);
+  }
+
   public long refusedConnections() {
     return refusedConnections;
   }
