@@ -224,6 +224,40 @@ class DividendTest extends ActionFixture {
   }
 
   @Test
+  void noCopyOfARefusedPaymentActsButANewTryDoes() {
+    announce();
+    CorporateAction early = new CorporateAction.Tried(CLIENT, 0, new CorporateAction.Pay(ID, 370));
+    assertRefused(net.apply("M", early), Refusal.NOT_RECORDED);
+    passRecordTime();
+    assertRefused(net.apply("M", early), Refusal.ACTION_WAS_REFUSED);
+    assertThat(view("M").waitsFor()).isEqualTo(ActionView.Wait.APPROVAL);
+
+    long refusal = net.ledgers.get("M").lastRefusal(CLIENT);
+    assertThat(net.apply("M", new CorporateAction.Tried(CLIENT, refusal, early.word())))
+        .isEqualTo(Result.DONE);
+    assertThat(net.apply("M", early)).isEqualTo(Result.DONE);
+  }
+
+  @Test
+  void thePassWaitsForRoom() {
+    fundAgent(1_000);
+    announce();
+    pay();
+    Command.MemoryShare tight = new Command.MemoryShare(1 << 20, (1 << 20) * 86L / 100);
+    for (int repeats = 0; repeats < 3; repeats++) {
+      net.apply("alpha", tight);
+      net.pass(1_000);
+    }
+    assertThat(view("alpha").waitsFor()).isEqualTo(ActionView.Wait.MEMORY);
+    assertThat(net.health("alpha").alarms()).containsKey(Alarm.PAYOUT_HELD);
+    assertThat(dividends()).isEmpty();
+
+    net.pass(5_000);
+    assertThat(dividends()).isEqualTo(Map.of("alpha main", 370L));
+    assertAllPaid();
+  }
+
+  @Test
   void aWithdrawalLiftsTheGate() {
     announce();
     passUntil(recordMillis - 5_000);

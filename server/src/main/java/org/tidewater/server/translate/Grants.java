@@ -16,6 +16,7 @@ import org.tidewater.ledger.command.CredentialName;
 import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.corporate.OwnInstructions;
 
 /** Credentials, between the API's words and the ledger's. */
 public final class Grants {
@@ -32,6 +33,10 @@ public final class Grants {
     String otherwise = earlier == null ? name.value() : earlier.grant().client().value();
     ClientId client =
         Fields.required("client", requireNonNullElse(request.client(), otherwise), ClientId::new);
+    if (client.equals(OwnInstructions.CLIENT)) {
+      throw Fields.invalid(
+          "client", "the ledger's own instructions have this client; give another");
+    }
     Rights rights = Fields.required("role", request.role(), Grants::rights);
     Subtree subtree = new Subtree(Fields.optional("account", request.account(), AccountPath::new));
     String hash = Fields.required("token_sha256", tokenSha256, Grant::checkSha256);
