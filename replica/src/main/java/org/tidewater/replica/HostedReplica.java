@@ -1,8 +1,9 @@
 package org.tidewater.replica;
 
 import static java.util.Objects.requireNonNull;
-import java.util.function.Consumer;
+
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.LedgerName;

@@ -92,8 +92,7 @@ final class LeadersWork {
     this.share = loop.budget().newShare(wake);
     this.intake = new Intake(raft.term(), loop.config().tuning().backlogRequests(), share);
     this.place = place(ledger, loop);
-    this.pace =
-        new Pace(place, depth(ledger.config()), raft::distanceMillis, loop.tempo());
+    this.pace = new Pace(place, depth(ledger.config()), raft::distanceMillis, loop.tempo());
     this.disk = loop.store().health();
     this.syncs = new SyncGauge(disk::usualSyncMillis, ledger.syncMillis());
   }

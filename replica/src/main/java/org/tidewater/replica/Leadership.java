@@ -1,11 +1,10 @@
 package org.tidewater.replica;
 
-import java.util.function.Consumer;
-import org.tidewater.ledger.config.Role;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
@@ -16,6 +15,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.config.Newcomer;
+import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.protocol.value.LedgerName;

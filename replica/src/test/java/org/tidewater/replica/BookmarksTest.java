@@ -1,6 +1,5 @@
 package org.tidewater.replica;
 
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.replica.Rig.CSD;
 import static org.tidewater.replica.Rig.RESERVE;
@@ -8,6 +7,7 @@ import static org.tidewater.replica.Rig.SELLER;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -223,7 +223,8 @@ class BookmarksTest extends KeptNetwork {
               .toList();
       long firstMillis =
           up.stream()
-              .filter(one -> one.content() instanceof LinkFrame.Messages m && !m.messages().isEmpty())
+              .filter(
+                  one -> one.content() instanceof LinkFrame.Messages m && !m.messages().isEmpty())
               .findFirst()
               .orElseThrow()
               .atMillis();

@@ -1,15 +1,15 @@
 package org.tidewater.simulator;
 
-import org.tidewater.replica.Replica;
-import org.tidewater.protocol.value.Tree;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.Replica;
 import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.layout.TopologyBuilder;

@@ -1,8 +1,8 @@
 package org.tidewater.replica.cover;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package org.tidewater.replica.cover;
 
-import org.tidewater.protocol.value.LedgerName;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CoverTag;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.link.LinkEnd;
 import org.tidewater.replica.wire.LinkFrame;
 

@@ -65,8 +65,7 @@ public final class Outgoing {
         boolean waits =
             !mayLeaveEarly(frame) || (frame instanceof Frame.Peer && isGreeted(late.host));
         // It would cost a packet and a waking to come a moment before the answer to an append.
-        waits |=
-            quickSyncs && frame instanceof Frame.Peer(_, PeerMessage.Holds _) && late.isOpen();
+        waits |= quickSyncs && frame instanceof Frame.Peer(_, PeerMessage.Holds _) && late.isOpen();
         if (frame instanceof Frame.Hello) {
           greetedNext.add(late.host);
         }

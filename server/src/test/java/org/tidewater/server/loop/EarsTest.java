@@ -34,8 +34,7 @@ class EarsTest {
             ears.add(heeded);
             napping.countDown();
           });
-          loop.drive(
-              () -> Long.MAX_VALUE, () -> napping.getCount() * (loop.nowMillis() + 60_000));
+          loop.drive(() -> Long.MAX_VALUE, () -> napping.getCount() * (loop.nowMillis() + 60_000));
           assertThat(napping.await(30, SECONDS)).isTrue();
 
           other.getOutputStream().write(1);
