@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.Replica;
 import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.layout.TopologyBuilder;
@@ -43,6 +46,29 @@ class LostSiteTest {
     sim.runFor(3_000);
 
     assertThat(trades).allMatch(Deal::isSettled);
+    sim.finish();
+  }
+
+  @Test
+  void aDistantBanksUncoveredChildrenDoNotFillItsLogWithTheirTags() {
+    TopologyBuilder sketch = TopologyBuilder.ofInstitutions("alice");
+    for (int child = 0; child < 24; child++) {
+      sketch.institution("child-" + child, "alice-custodian", "alice-bank");
+    }
+    Simulation sim = Simulation.start(Layout.of(sketch).kept(false), 1);
+    FailoversInTurnTest.setRoundTrip(sim, 20);
+    sim.runFor(2_000);
+    LedgerName bank = sim.ledger("alice-bank");
+    for (LedgerName child : sim.cluster().topology().children(bank, Tree.CASH)) {
+      sim.faults().ofKeepers().cut(child, true, true);
+    }
+    sim.runFor(3_000);
+    Replica leader = sim.leader("alice-bank").replica(bank).orElseThrow();
+    long before = leader.status().lastIndex();
+
+    sim.runFor(1_000);
+
+    assertThat(leader.status().lastIndex() - before).isBetween(20L, 70L);
     sim.finish();
   }
 }

@@ -3,6 +3,7 @@ package org.tidewater.replica.cover;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CoverTag;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.link.LinkEnd;
 import org.tidewater.replica.wire.LinkFrame;
 
@@ -38,6 +39,10 @@ final class RefereeLine {
       return true;
     }
     return false;
+  }
+
+  LedgerName neighbour() {
+    return end.link().neighbour();
   }
 
   void drop() {
