@@ -1,6 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.match.Venue;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.HoldingLookahead;
@@ -12,6 +11,7 @@ import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.mail.BoxLookahead;
+import org.tidewater.ledger.match.Venue;
 import org.tidewater.ledger.match.VenueLookahead;
 import org.tidewater.ledger.relay.RecordLookahead;
 import org.tidewater.ledger.table.Digests;
@@ -39,7 +39,7 @@ final class Lookahead {
   private final int mostInputs;
   private long nowMillis;
   private @Nullable VenueLookahead venue;
-private @Nullable Venue venueSeen;
+  private @Nullable Venue venueSeen;
 
   /** The keys of moves. Many ledgers have none. */
   private @Nullable Digests moves;

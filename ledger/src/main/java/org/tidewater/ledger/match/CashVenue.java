@@ -349,7 +349,7 @@ public final class CashVenue implements Venue {
 
   @Override
   public void otherRootWentBack() {
-wanted.clear();
+    wanted.clear();
   }
 
   public Health.Attempts attempts() {

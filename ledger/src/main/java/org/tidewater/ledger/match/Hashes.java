@@ -32,7 +32,7 @@ final class Hashes {
   }
 
   private Rows<Void> rows = new Rows<>(Member.WIDTH);
- private Index index = new Index();
+  private Index index = new Index();
   private final Salt salt;
 
   Hashes(Salt salt) {
@@ -40,11 +40,11 @@ final class Hashes {
   }
 
   void clear() {
-rows = new Rows<>(Member.WIDTH);
-index = new Index();
-}
+    rows = new Rows<>(Member.WIDTH);
+    index = new Index();
+  }
 
-int size() {
+  int size() {
     return rows.size();
   }
 

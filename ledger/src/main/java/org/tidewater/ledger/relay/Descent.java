@@ -180,6 +180,10 @@ public final class Descent {
 
   /** What a root leaves with the other, about the attempt that pays this receiver. */
   public Seals.Match memoOf(OpenRecord payment, OpenRecord receiver) {
-    return new Seals.Match(receiver.packedAsset(), receiver.units(),  holders.codeOf(payment), holders.codeOf(receiver));
+    return new Seals.Match(
+        receiver.packedAsset(),
+        receiver.units(),
+        holders.codeOf(payment),
+        holders.codeOf(receiver));
   }
 }

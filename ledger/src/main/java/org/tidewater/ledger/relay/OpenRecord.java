@@ -327,11 +327,11 @@ public final class OpenRecord extends Row {
 
   public Asset asset() {
     return new Asset(packedAsset());
-}
+  }
 
-long packedAsset() {
-return get(ASSET);
-}
+  long packedAsset() {
+    return get(ASSET);
+  }
 
   long units() {
     return get(UNITS);

@@ -131,7 +131,7 @@ class SealingTest {
         link.passUp(MessageView.of(new Message.Lock(attempt, terms)), code);
         yield new Message.Lock(
             attempt, terms, Tag.NONE, Proof.NONE, seals.via(code, attempt.hash(), cutoffMillis));
-}
-};
-}
+      }
+    };
+  }
 }
