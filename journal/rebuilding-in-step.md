@@ -37,6 +37,8 @@ The model needed no change. It already lets a hub book on its parent's word befo
 
 The 20,146 entries of the last row took 10 ms at the median, 51 ms at the p99 and 194 ms at most. The rebuilt journal had every posting of the lost one, in the same order, with the same balances and positions. The witnesses took 39 s in all to read theirs.
 
+On real processes, the `tiny` network ran with three replicas of each ledger and its keepers on four shared cores. Its custodian went back to a backup from before 773,604 settlements, and was rebuilt in 46 s under one leader. Both ends of every link agreed. No collection left more than 126 MiB, and no full one was needed. Twenty million were not tried on real processes, for want of disk and time.
+
 The heap follows the number of neighbours, at about one page each. The time goes to sorted maps, at 10 to 14 µs a settlement. We did not tune it.
 
 ## Other designs
