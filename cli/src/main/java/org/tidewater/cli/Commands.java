@@ -39,6 +39,7 @@ import org.tidewater.cli.client.StatementCommand;
 import org.tidewater.cli.client.TransferCommand;
 import org.tidewater.cli.client.UnmatchedCommand;
 import org.tidewater.cli.client.WhoAmICommand;
+import org.tidewater.cli.corporate.CorporateActionCommand;
 import org.tidewater.cli.demo.DemoCommand;
 import org.tidewater.cli.membership.AdmitCommand;
 import org.tidewater.cli.membership.CertificateCommand;
@@ -142,6 +143,7 @@ final class Commands {
                   CalendarCommand.class,
                   InstrumentsCommand.class,
                   TolerancesCommand.class)),
+          new Group("Pay dividends and coupons", List.of(CorporateActionCommand.class)),
           new Group(
               "Read the books",
               List.of(

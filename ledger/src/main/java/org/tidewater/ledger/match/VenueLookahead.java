@@ -2,6 +2,7 @@ package org.tidewater.ledger.match;
 
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.HoldingLookahead;
+import org.tidewater.ledger.context.RecentCredits;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.relay.OpenRecord;
 import org.tidewater.ledger.relay.Records;
@@ -23,6 +24,7 @@ public final class VenueLookahead {
   private final UsedAttempts used;
   private final Decisions decisions;
   private final HoldingLookahead holdings;
+  private final RecentCredits recentCredits;
 
   /** Null at the depository. The cash root's holdings are few, and stay in the cache. */
   private final @Nullable Hashes wanted;
@@ -32,6 +34,9 @@ public final class VenueLookahead {
   private final Digests locks;
   private final Digests outcomes;
   private final Digests buyers;
+
+  /** The assets of trades that may settle. */
+  private final Digests credited;
 
   // Of each LOCK.
   private final long[] attempts;
@@ -43,11 +48,14 @@ public final class VenueLookahead {
   private int found;
 
   VenueLookahead(
+      RecentCredits recentCredits,
       Relay relay,
       Matcher matcher,
       @Nullable Hashes wanted,
       HoldingLookahead holdings,
       int mostMessages) {
+    this.recentCredits = recentCredits;
+    this.credited = new Digests(mostMessages);
     this.relay = relay;
     this.records = relay.records();
     this.used = matcher.used();
@@ -118,6 +126,7 @@ public final class VenueLookahead {
       sum += wanted.touchRows(buyers) + loadDecisions(receivers);
     } else {
       noteHoldings(receivers);
+      sum += recentCredits.touchKeys(credited) + recentCredits.touchRows(credited);
     }
     offers.clear();
     locks.clear();
@@ -172,6 +181,9 @@ public final class VenueLookahead {
       int payer = OpenRecord.payerSlot(rows, slots[i]);
       if (payer != Rows.NONE && !OpenRecord.isOwn(rows, slots[i])) {
         Asset asset = OpenRecord.asset(rows, slots[i]);
+        if (!recentCredits.isEmpty()) {
+          credited.add(recentCredits.digestOf(asset));
+        }
         relay.noteOmnibus(payer, asset, holdings);
         relay.noteOmnibus(OpenRecord.holderSlot(rows, slots[i]), asset, holdings);
       }
