@@ -55,6 +55,7 @@ public final class CorporateActions implements RecordDates {
   private final Till till;
   private final Certainty certainty;
   private final Payout payout;
+  private final Sales sales;
   private final Collector collector;
   private final FundPayments fundPayments;
   private final MarketClaims claims;
@@ -84,8 +85,10 @@ public final class CorporateActions implements RecordDates {
     till = new Till(context, book);
     certainty = new Certainty(context, book, rebuild, notices, till);
     payout = new Payout(context, book, register, notices, till, certainty);
-    collector = new Collector(context, book, rebuild, notices, till, instructions);
-    fundPayments = new FundPayments(context, book, rebuild, register, notices, till, collector);
+    sales = new Sales(context, book, rebuild, till);
+    collector = new Collector(context, book, rebuild, notices, till, sales, instructions);
+    fundPayments =
+        new FundPayments(context, book, rebuild, register, notices, till, collector, sales);
     claims = new MarketClaims(context, register, instructions);
     corrections = new Corrections(book, register, payout);
     reader = new ActionReader(context, book, register, notices, depository, payout, till);
@@ -99,12 +102,14 @@ public final class CorporateActions implements RecordDates {
   /** The answer to a request that would change nothing, or null. */
   public @Nullable Result judge(CorporateAction request) {
     boolean isAnyones =
-        request instanceof CorporateAction.Correct || request instanceof CorporateAction.Confirm;
+        request.word() instanceof CorporateAction.Correct
+            || request.word() instanceof CorporateAction.Confirm;
     if (!isAnyones && context.config().role() != Role.DEPOSITORY) {
       return new Result.Refused(Refusal.NOT_THE_DEPOSITORY, Field.NONE);
     }
     Distribution one = register.find(request.id());
     return switch (request) {
+      case CorporateAction.Tried tried -> judge(tried.word());
       case CorporateAction.Announce announce -> depository.judge(announce);
       case CorporateAction _ when one == null ->
           new Result.Refused(Refusal.UNKNOWN_ACTION, Field.ACTION);
@@ -128,6 +133,9 @@ public final class CorporateActions implements RecordDates {
       case CorporateAction.Pay _ -> one.get().isApproved = true;
       case CorporateAction.Correct correct -> corrections.correct(one.get(), correct);
       case CorporateAction.Confirm _ -> corrections.confirm(one.get());
+      case CorporateAction.Tried tried -> {
+        return apply(tried.word());
+      }
     }
     review();
     return Result.DONE;
@@ -189,8 +197,10 @@ public final class CorporateActions implements RecordDates {
       } else if (currency != null && !context.config().isFund()) {
         collector.buy(ticket, currency);
       }
-    } else if (!isFromParent
-        && currency != null
+    } else if (isFromParent) {
+      // The depository has named a custodian, which holds no cash.
+      context.raise(Alarm.PAYING_AGENT_SHORT);
+    } else if (currency != null
         && book.omnibusOf(sender.neighbour()).balance(ticket.leg().asset())
             >= ticket.leg().amount().units()) {
       Link next =
@@ -239,8 +249,8 @@ public final class CorporateActions implements RecordDates {
   }
 
   private void noteInSuspense(HashLock hash) {
-    if (till.isOpen() && context.config().role() == Role.INSTITUTION) {
-      collector.noteInSuspense(hash);
+    if (till.isOpen() && !context.config().role().isHub()) {
+      sales.noteInSuspense(hash);
       wake();
     }
   }
@@ -271,8 +281,9 @@ public final class CorporateActions implements RecordDates {
     Cause.Proof proof = cause.proof();
     if (asset.tree() == Tree.SECURITIES) {
       collector.gather();
+      sales.posted(asset, amount, cause);
     } else if (cause.kind() == Cause.Kind.TRANSFER && proof != null) {
-      fundPayments.posted(proof, amount);
+      fundPayments.posted(proof, amount, requireNonNull(cause.receipt()).rebuilt());
     }
     wake();
   }
@@ -321,9 +332,11 @@ public final class CorporateActions implements RecordDates {
     boolean looksAgain = !notices.passShownUp();
     long dueMillis = Math.min(register.nextTimerMillis(), awaitPayments());
     if (context.config().role() == Role.INSTITUTION && till.isOpen()) {
-      looksAgain |= !collector.placeStrays();
+      looksAgain |= !sales.placeStrays(register.open());
       looksAgain |= !fundPayments.placeStrays(register.open());
       dueMillis = Math.min(dueMillis, collector.run(due()));
+    } else if (context.config().role() == Role.DEPOSITORY) {
+      looksAgain |= !sales.handDownPurchases(depository::payerOf);
     }
     dueMillis = Math.min(dueMillis, payout.run(due()));
     held = 0;
@@ -415,6 +428,7 @@ public final class CorporateActions implements RecordDates {
     till.write(out);
     payout.write(out);
     collector.write(out);
+    sales.write(out);
   }
 
   private void restore(ByteReader in) {
@@ -427,5 +441,6 @@ public final class CorporateActions implements RecordDates {
     till.restore(in);
     payout.restore(in);
     collector.restore(in);
+    sales.restore(in);
   }
 }

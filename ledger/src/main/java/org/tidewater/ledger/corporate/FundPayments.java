@@ -20,15 +20,18 @@ record FundPayments(
     Register register,
     Notices notices,
     Till till,
-    Collector collector) {
+    Collector collector,
+    Sales sales) {
   /** A transfer has just been booked to {@code income}. */
-  void posted(Cause.Proof proof, long amount) {
+  void posted(Cause.Proof proof, long amount, boolean isRebuilt) {
     for (Distribution one : register.open()) {
       if (amount > 0 && proof.secret().equals(one.secret)) {
         one.secret = null;
       } else if (amount < 0 && one.stage() == ActionStage.DUE) {
         for (Link fund : unpaidFunds(one)) {
-          if (notices.secretOf(one, fund.neighbour()).equals(proof.secret())) {
+          // Only lost books can have paid what these have yet to offer.
+          if ((isRebuilt || one.owesFund(fund.neighbour(), -amount))
+              && notices.secretOf(one, fund.neighbour()).equals(proof.secret())) {
             notePaid(one, fund, -amount);
           }
         }
@@ -63,12 +66,12 @@ record FundPayments(
       Secret own = one.secret;
       if (own != null) {
         HashLock hash = context.hasher().hash(own);
-        arePlaced &= collector.place(hash, _ -> till.incomePath());
+        arePlaced &= sales.place(hash, _ -> till.incomePath());
         one.secret = rebuild.suspense().wasAllocated(hash) ? null : one.secret;
       }
       for (Link fund : one.stage() == ActionStage.DUE ? unpaidFunds(one) : List.<Link>of()) {
         HashLock hash = collector.hashOf(one, fund.neighbour());
-        arePlaced &= collector.place(hash, _ -> till.incomePath());
+        arePlaced &= sales.place(hash, _ -> till.incomePath());
         for (Settlement leg : rebuild.suspense().legsUnder(hash)) {
           // An operator has charged it to another account.
           if (rebuild.suspense().allocatedTo(leg) != null && !one.hasPaid(fund.neighbour())) {

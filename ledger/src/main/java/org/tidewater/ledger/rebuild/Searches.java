@@ -37,6 +37,7 @@ import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Vouchers;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -254,11 +255,12 @@ public final class Searches {
         .forEach(one -> link.send(atParent(one.seek())));
   }
 
+  /** A seller of vouchers asks again once its cash has shown it the amount. */
   private void begin(LedgerName asker, Message.Seek seek) {
     if (under(seek.hash()).stream()
         .anyMatch(one ->
             one.asker().equals(asker)
-                && (isOwn(one)
+                && (isOwn(one) && !Vouchers.isOne(seek.leg().asset())
                     ? keyOf(one.seek()).equals(keyOf(seek))
                     : one.seek().equals(seek)))) {
       return;

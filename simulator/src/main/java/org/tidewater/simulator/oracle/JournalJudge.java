@@ -10,8 +10,10 @@ import org.tidewater.ledger.audit.Auditor;
 import org.tidewater.ledger.audit.Heading;
 import org.tidewater.ledger.audit.ParentStatement;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.posting.StatementQuery;
 import org.tidewater.ledger.posting.StatementReader;
+import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.world.Violation.Promise;
@@ -43,10 +45,18 @@ final class JournalJudge {
     auditor.heading().parents().stream()
         .map(Heading.Parent::name)
         .distinct()
+        .filter(parent -> !owesVouchers(cluster.books(parent), name))
         .forEach(parent -> auditor.reconcile(statement(cluster.books(parent), name)));
     if (!auditor.findings().failed().isEmpty()) {
       throw Promise.CONSERVATION.broken(name + " fails its audit: " + auditor.findings());
     }
+  }
+
+  /** A rebuilt parent gives no statement of an omnibus until it has credited those again. */
+  private static boolean owesVouchers(LedgerReader parent, LedgerName child) {
+    BalanceQuery query =
+        new BalanceQuery(AccountPath.omnibusOf(child), null, DividendJudge.VOUCHER, 0, null, 1);
+    return parent.whyUnreadable(query) == Refusal.PROCEEDS_TO_COME;
   }
 
   private static ParentStatement statement(LedgerReader parent, LedgerName child) {
