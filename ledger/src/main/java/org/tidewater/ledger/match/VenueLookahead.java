@@ -2,6 +2,7 @@ package org.tidewater.ledger.match;
 
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.HoldingLookahead;
+import org.tidewater.ledger.context.RecentCredits;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.relay.OpenRecord;
 import org.tidewater.ledger.relay.Records;
@@ -23,6 +24,7 @@ public final class VenueLookahead {
   private final UsedAttempts used;
   private final Decisions decisions;
   private final HoldingLookahead holdings;
+  private final RecentCredits recentCredits;
 
   /** Null at the depository. The cash root's holdings are few, and stay in the cache. */
   private final @Nullable Hashes wanted;
@@ -33,9 +35,12 @@ public final class VenueLookahead {
   private final Digests outcomes;
   private final Digests buyers;
 
+  /** The assets of trades that may settle. */
+  private final Digests credited;
+
   // Of each LOCK.
   private final long[] attempts;
-  private final @Nullable Index[] attemptSets;
+  private final long[] cutoffs;
 
   /** Of the records that they name. Those that may settle come first. */
   private final int[] slots;
@@ -43,11 +48,14 @@ public final class VenueLookahead {
   private int found;
 
   VenueLookahead(
+      RecentCredits recentCredits,
       Relay relay,
       Matcher matcher,
       @Nullable Hashes wanted,
       HoldingLookahead holdings,
       int mostMessages) {
+    this.recentCredits = recentCredits;
+    this.credited = new Digests(mostMessages);
     this.relay = relay;
     this.records = relay.records();
     this.used = matcher.used();
@@ -59,7 +67,7 @@ public final class VenueLookahead {
     this.outcomes = new Digests(mostMessages);
     this.buyers = new Digests(mostMessages);
     this.attempts = new long[mostMessages];
-    this.attemptSets = new Index[mostMessages];
+    this.cutoffs = new long[mostMessages];
     this.slots = new int[mostMessages];
   }
 
@@ -70,7 +78,7 @@ public final class VenueLookahead {
       offers.add(digest);
       noteBuyer(hash);
     } else if (message.type() == MessageView.Type.LOCK) {
-      attemptSets[locks.size()] = used.indexOf(message.cutoffMillis());
+      cutoffs[locks.size()] = message.cutoffMillis();
       attempts[locks.size()] = used.digestOf(hash, message.cutoffMillis());
       locks.add(digest);
       if (wanted == null) {
@@ -118,6 +126,7 @@ public final class VenueLookahead {
       sum += wanted.touchRows(buyers) + loadDecisions(receivers);
     } else {
       noteHoldings(receivers);
+      sum += recentCredits.touchKeys(credited) + recentCredits.touchRows(credited);
     }
     offers.clear();
     locks.clear();
@@ -128,7 +137,7 @@ public final class VenueLookahead {
   private long loadKeys() {
     long sum = touch(outcomes) + touch(locks) + touch(offers);
     for (int i = 0; i < locks.size(); i++) {
-      Index set = attemptSets[i];
+      Index set = used.indexOf(cutoffs[i]);
       sum += set == null ? 0 : set.touch(attempts[i]);
     }
     sum += records.rows().touchFree(offers.size());
@@ -172,6 +181,9 @@ public final class VenueLookahead {
       int payer = OpenRecord.payerSlot(rows, slots[i]);
       if (payer != Rows.NONE && !OpenRecord.isOwn(rows, slots[i])) {
         Asset asset = OpenRecord.asset(rows, slots[i]);
+        if (!recentCredits.isEmpty()) {
+          credited.add(recentCredits.digestOf(asset));
+        }
         relay.noteOmnibus(payer, asset, holdings);
         relay.noteOmnibus(OpenRecord.holderSlot(rows, slots[i]), asset, holdings);
       }

@@ -2,6 +2,7 @@ package org.tidewater.replica.cover;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,14 @@ public final class Coverage {
 
   public OwnBookmarks bookmarks() {
     return bookmarks;
+  }
+
+  /** Names the parents that owe it an answer about a bookmark or a tag. */
+  public void asked(Consumer<LedgerName> parents) {
+    bookmarks.asked(parents);
+    if (holder != null && holder.isAsking()) {
+      parents.accept(holder.neighbour());
+    }
   }
 
   public FundCount funds() {

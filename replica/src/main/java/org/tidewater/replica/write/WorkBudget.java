@@ -67,9 +67,18 @@ public final class WorkBudget {
     return new Share(wake);
   }
 
+<<<<<<< HEAD
   /** Counts the host's work outside its turns. */
   public void worked(long millis) {
     sampleMillis += millis;
+=======
+  /**
+   * Counts what a follower that has the host to itself has applied. It would otherwise take over
+   * with the least budget, just when the trip to its last peer is longest.
+   */
+  public void followed(long appliedInputs) {
+    sampleInputs += appliedInputs;
+>>>>>>> next
   }
 
   /** Lets in the batches that there is now room for. */
