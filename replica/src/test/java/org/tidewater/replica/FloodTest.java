@@ -60,15 +60,15 @@ class FloodTest {
   }
 
   @Test
-  void aTradeThatWasPutOffIsNotTakenAtItsLastRetryThoughANewOneIs() {
+  void aTradeThatWasPutOffIsNotTakenAtItsLastRetryThoughOneWithTimeIs() {
     Rig network = Orders.funded(Rig.network(1));
     Command.Request early = Orders.sale(network, "early");
-    Command.Request late = Orders.sale(network, "late");
     network.run(40_000);
     Machine seller = network.leader(Rig.SELLER);
     seller.replica().submit(Collections.nCopies(20_000, Orders.open("main")), _ -> {});
     assertThat(network.submit(seller, early)).isEqualTo(Rig.failed(Failure.OVERLOADED));
     network.run(10_000);
+    Command.Request late = Orders.sale(network, "late");
 
     assertThat(Rig.valueOf(network.submit(seller, early, late)))
         .hasExactlyElementsOfTypes(Result.Refused.class, Result.Accepted.class);

@@ -38,12 +38,20 @@ public final class Pacer {
    *
    * @param trades how many of the requests that wait there are {@link #paces paced}
    * @param hostMillis how long a new one is expected to wait for its host
+   * @param refusedMillis when the host last kept any out
    */
-  public record Ahead(int trades, long hostMillis) {
+  public record Ahead(int trades, long hostMillis, long refusedMillis) {
+    /** From this wait for a host, some sides are refused. */
+    public static final long LONG_MILLIS = RefusalRule.HOST_MILLIS;
+
     public static final Ahead NOTHING = new Ahead(0, 0);
 
+    public Ahead(int trades, long hostMillis) {
+      this(trades, hostMillis, 0);
+    }
+
     public Ahead withOneMore() {
-      return new Ahead(trades + 1, hostMillis);
+      return new Ahead(trades + 1, hostMillis, refusedMillis);
     }
   }
 
@@ -147,6 +155,7 @@ public final class Pacer {
 
   private static boolean isOn(Lane lane, Ahead ahead, long nowMillis) {
     return lane.window.wakeMillis(nowMillis) > -RETRIES_MILLIS
+        || nowMillis < ahead.refusedMillis() + RETRIES_MILLIS
         || ahead.hostMillis() > RefusalRule.HOST_MILLIS;
   }
 
@@ -167,7 +176,7 @@ public final class Pacer {
         needsNotes && window.isBusy() ? Math.min(lagMillis, 3 * ladder.hopMillis() / 2) : 0;
     long reserveMillis =
         Math.clamp(
-            window.wakeMillis(nowMillis),
+            Math.max(window.wakeMillis(nowMillis), ahead.refusedMillis() + RETRIES_MILLIS - nowMillis),
             ladder.shortestAttemptMillis() / (isOn ? 1 : 2),
             ladder.longestAttemptMillis());
     Evidence evidence =

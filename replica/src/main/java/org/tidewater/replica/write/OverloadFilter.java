@@ -48,6 +48,8 @@ public final class OverloadFilter {
   /** The books know nothing of these, so by the books alone each batch would get the same room. */
   private int tradesAhead;
 
+  private long refusedMillis;
+
   private final HostWait hostWait = new HostWait();
 
   public OverloadFilter(Group group) {
@@ -62,7 +64,10 @@ public final class OverloadFilter {
       Consumer<Answer<List<Result>>> done) {
     Pacer.Ahead ahead =
         new Pacer.Ahead(
-            tradesAhead, hostWait.millis(tradesAhead));
+            tradesAhead, hostWait.millis(tradesAhead), refusedMillis);
+    if (ahead.hostMillis() > Pacer.Ahead.LONG_MILLIS) {
+      refusedMillis = wallMillis;
+    }
     split(
         group.books().wouldPutOff(requests, wallMillis, ahead),
         requests,
@@ -82,6 +87,9 @@ public final class OverloadFilter {
                 tradesAhead -= trades;
                 if (trades > 0 && timesTheHost(answer)) {
                   hostWait.note(place, group.nowMillis() - sentMillis);
+                }
+                if (trades > 0 && answer.equals(new Answer.Failed<>(Failure.OVERLOADED))) {
+                  refusedMillis = wallMillis;
                 }
                 answered.accept(answer);
               });

@@ -26,6 +26,9 @@ public final class WorkBudget {
    */
   private static final int MOST_WORK_MILLIS = 300;
 
+  /** Small entries make a host seem slower than it is, so an idle one may have this much. */
+  private static final int MOST_STRETCHED_MILLIS = 600;
+
   private static final int SMOOTHING = 16;
 
   private static final int LEAST_INPUTS = 1_000;
@@ -59,6 +62,9 @@ public final class WorkBudget {
   /** Times {@link #SMOOTHING}. */
   private long confirmingMillis;
 
+  private long stretchedMillis;
+  private boolean hasHeldBack;
+  private long sampledMillis;
   private long sampleMillis;
   private long sampleInputs;
 
@@ -67,25 +73,31 @@ public final class WorkBudget {
     return new Share(wake);
   }
 
-<<<<<<< HEAD
   /** Counts the host's work outside its turns. */
   public void worked(long millis) {
     sampleMillis += millis;
-=======
+  }
+
   /**
    * Counts what a follower that has the host to itself has applied. It would otherwise take over
    * with the least budget, just when the trip to its last peer is longest.
    */
   public void followed(long appliedInputs) {
     sampleInputs += appliedInputs;
->>>>>>> next
   }
 
   /** Lets in the batches that there is now room for. */
   public void endTurn(long workedMillis, long nowMillis) {
     sampleMillis += workedMillis;
+    hasHeldBack |= behind > 0 || !line.isEmpty();
     if (sampleMillis >= WORK_MILLIS) {
       inputs = Math.max(LEAST_INPUTS, (3 * inputs + sampleInputs * WORK_MILLIS / sampleMillis) / 4);
+      // Work that waits while the host is idle for a quarter of its time waits only for this budget.
+      boolean isTooSmall = hasHeldBack && 3 * (nowMillis - sampledMillis) > 4 * sampleMillis;
+      long nextMillis = isTooSmall ? 3 * budgetMillis() / 2 : 7 * stretchedMillis / 8;
+      stretchedMillis = Math.min(nextMillis, MOST_STRETCHED_MILLIS);
+      hasHeldBack = false;
+      sampledMillis = nowMillis;
       sampleMillis = 0;
       sampleInputs = 0;
     }
@@ -139,7 +151,11 @@ public final class WorkBudget {
   }
 
   private long mostInputs() {
-    return inputs * Math.max(WORK_MILLIS, confirmingMillis / SMOOTHING) / WORK_MILLIS;
+    return inputs * budgetMillis() / WORK_MILLIS;
+  }
+
+  private long budgetMillis() {
+    return Math.max(Math.max(WORK_MILLIS, stretchedMillis), confirmingMillis / SMOOTHING);
   }
 
   /** One leader's part. */

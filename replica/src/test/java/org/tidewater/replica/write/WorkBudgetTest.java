@@ -149,6 +149,20 @@ class WorkBudgetTest {
     assertThat(budgetAfterWorkingAt(20)).isBetween(2_000L, 2_100L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, 2000", "30, 12000"})
+  void theBudgetGrowsOnlyWhereMessagesWaitBesideAnIdleHost(long turnMillis, long room) {
+    for (int turn = 0; turn < 400; turn++) {
+      alder.proposed(turn, 200, 0, turn * turnMillis);
+      alder.confirmed(turn, turn * turnMillis);
+      alder.noteWaiting(1_000_000);
+      budget.worked(6);
+      budget.endTurn(4, turn * turnMillis);
+    }
+
+    assertThat(alder.roomForMessages()).isBetween(room, room + room / 20);
+  }
+
   private long budgetAfterWorkingAt(int inputsAMillisecond) {
     for (int turn = 0; turn < 200; turn++) {
       alder.proposed(turn, 10L * inputsAMillisecond, 0, 0);
