@@ -39,6 +39,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [The shape of `trade`](shape-of-trade.md) | How can a usual trade be one row and one path, and what goes in the next level? |
 | [Quarantine](quarantine.md) | How can desks send their lost requests again, with nothing done twice or to the wrong account? |
 | [The new epoch in a user's hands](next-step.md) | How is a new epoch taken up, so that no old script acts, and how does an operator know the next step? |
+| [Corporate actions](corporate-actions.md) | How is each holder paid a dividend once, through a tree that hides its holders? |
 | **The system** | |
 | [The shape of the ledger](shape-of-the-ledger.md) | How does one state machine play every role? |
 | [The consensus library](consensus-library.md) | Why MicroRaft at first, and what had to be built around it? |

@@ -1,0 +1,42 @@
+# Paying dividends through a tree that hides its holders
+
+## The problem
+
+The depository knows only its own children, custodians hold no cash, and no ledger may show how it splits an omnibus. Yet each holder at a record time must be paid once, also when any set of ledgers goes back to its backups. [The internals](../docs/internals/corporate-actions.md) say what was built.
+
+The first design had five messages and twelve rules, and covered splits and redemptions too. A randomised model had checked its core. Fresh reads and timing were only argued, and its recovery relied on desks sending their requests again, which [claims](epochs.md) have replaced.
+
+## What was made simpler
+
+| First design | Built | Why the promise still holds |
+|---|---|---|
+| `PUBLISHED` announces, and `RECORD` gives each child its position | One sealed `NOTICE` with a stage. The position comes with `PROCEEDS` | The latest stage wins, so repeats and any order are harmless. The position is needed only to pay |
+| Terms can be amended until an hour before | Withdraw, and announce another id | Terms never change, so no ledger can hold a stale version |
+| A rebuild hears testimony of each step, and redoes the steps in order among the settlements | It hears only notices, books the settlements, and pays from the state | A payout is a function of the positions, and a child ignores a repeat |
+| The depository takes lost actions from the cash root | From its children, under its own seal | The cash root need know nothing |
+| The record waits for attempts in doubt | It does not. A child that may own one is paid later | One lost trade no longer stops a security for everybody |
+| Moves wait from the record time until `RECORD`, which refunds internal attempts | Nothing waits. A move goes by the ledger's clock, and an attempt by its cut-off | A saved position is amended by what comes late |
+| After a loss, `approvals` asks on which side each move fell | The payout is held until `confirm`, with `correct` for single accounts | A move that is entered anew has a new time, and only a person knows the old one |
+| Vouchers are sold at a daily time | A second after they come | The payment time is public already, and holders are paid hours sooner |
+| A funded trade pauses 20 minutes after a payout | It takes the usual pause | The pass is paced, and not held to 20 minutes. This hides less: see below |
+| A read syncs up to the depository | To the parent only | What a parent has yet to credit, nobody has been told |
+| Funds are credited by a message | By an internal transfer, whose secret the parent derives | Locks, rule 12 and rebuilds need no new case |
+
+## Wrong guesses
+
+The model, `dividend.pml`, was written after the code and not before. Its four whole searches cover 0.3 to 3.2 million states, and each of 13 rules shows a fault when it is removed. It has no amounts and no real time, and takes the rebuild as given. Every fault below was in what it leaves out, and the simulator found them.
+
+- **"A lost sale is an ordinary trade, so the rebuild finds it."** It finds the legs that a neighbour remembers. If the seller and its bank went back together, the cash stayed at the cash root for a desk to claim, and no desk has a paper for a ledger's own sale. A sale's secret now follows from the total sold before it, so rebuilt books can ask for it.
+- **Only the last sale can be lost.** A run of them can, so the books walk the chain.
+- **A sale has one side at a ledger.** A paying ledger that holds the security sells to itself, under one hash.
+- **A hub can always book a lost sale first.** The debit needed the credit of the payout, which waited for that sale to leave suspense.
+- **Round lots hide a holding.** They do not, since the rest follows a second later. With no cash of its own in `income`, a root sees the exact proceeds of 40 holders in 40. With 10,000 there it sees none exactly, and is 6% out at the median (`DividendAmountsTest`). Blurring by default would need somebody to lend that cash, or holders to wait for the next payment.
+
+## What it costs
+
+PAYOUT_JOURNAL
+
+## What is left
+
+- A pass over millions of accounts lasts far longer than a pause. A counterparty that leaves a trade short until the payout can time its start, and so estimate how many accounts sort before the buyer's. It must know that the payout is what funded it.
+- Redemptions and splits need a retiring security, proceeds in shares, and open trades rewritten. The gate, the positions and the notices carry over unchanged.
