@@ -292,7 +292,10 @@ final class LooseEnds {
     } else if (message instanceof Message.Decided proof && bearsOutRuling(sender, proof)) {
       return true;
     } else if (message instanceof Message.Hold(var attempt) && wasForgotten(sender, attempt)) {
-      evidence.undecided.add(attempt);
+      // A HOLD may cross this ledger's proof of that trade, and nothing follows it then.
+      if (!evidence.ended.contains(attempt)) {
+        evidence.undecided.add(attempt);
+      }
       return true;
     } else if (message instanceof Message.Decided proof && isLateNews(sender, proof.attempt())) {
       if (!evidence.decided.containsKey(proof.attempt())
