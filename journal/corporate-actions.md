@@ -32,9 +32,17 @@ The model, `dividend.pml`, was written after the code and not before. Its four w
 - **A hub can always book a lost sale first.** The debit needed the credit of the payout, which waited for that sale to leave suspense.
 - **Round lots hide a holding.** They do not, since the rest follows a second later. With no cash of its own in `income`, a root sees the exact proceeds of 40 holders in 40. With 10,000 there it sees none exactly, and is 6% out at the median (`DividendAmountsTest`). Blurring by default would need somebody to lend that cash, or holders to wait for the next payment.
 
+These stages give each ledger a backup of another age, and so found an older bug too. When both roots were rebuilt, a repeated `HOLD` could cross the depository's proof of that trade, which it then held for ever (`RebuildLateWordsTest`).
+
 ## What it costs
 
-PAYOUT_JOURNAL
+`TradeBudgetTest`'s counts for a plain trade are unchanged. A payout was timed with `experiments/dividends/Payout.java`, once for each size, on a busy machine. The ledgers are bare: there is no replication, and no posting reaches a disk.
+
+| Accounts | By the ledger's clock | Work | Median entry | Longest entry | The same, less collections | Counted memory |
+|---|---|---|---|---|---|---|
+| 10,000,000 | 52 s | 13 s | 2.1 ms | 229 ms | 14 ms | 822 to 2,119 MiB |
+
+The memory grows because no account held the currency before.
 
 ## What is left
 

@@ -52,6 +52,22 @@ class RebuildLateWordsTest extends RebuildFixture {
   }
 
   @Test
+  void aHoldThatCrossesTheDepositorysProofLeavesNothingHeld() {
+    trade("beta", 40, 400);
+    net.pass(20_000);
+    net.acknowledgeAll();
+    backups.put("C", net.ledgers.get("C").snapshot());
+    net.hold(hop -> hop.from().equals("M") && hop.to().equals("C"));
+    rebuildAsFarAsPossible(List.of("C", "M", "top"), "beta", "gamma");
+
+    hear("C", "gamma");
+    net.hold(_ -> false);
+    net.run();
+
+    assertThat(net.ledgers.get("M").rebuild().held()).isEmpty();
+  }
+
+  @Test
   void aRulingReachesADepositoryThatIsStillBeingRebuilt() {
     Handle purchase = trade("beta", 40, 400);
     with(CASH_TREE, "M", "top").forEach(this::begin);
