@@ -107,6 +107,11 @@ public final class Ledger implements StateMachine {
   }
 
   @Override
+  public long inputsApplied() {
+    return applier.inputsApplied();
+  }
+
+  @Override
   public long mostWorkOfAnEntry() {
     return applier.mostVisits();
   }
