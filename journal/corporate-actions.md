@@ -34,6 +34,8 @@ The model, `dividend.pml`, was written after the code and not before. Its four w
 
 These stages give each ledger a backup of another age, and so found an older bug too. When both roots were rebuilt, a repeated `HOLD` could cross the depository's proof of that trade, which it then held for ever (`RebuildLateWordsTest`).
 
+Five bugs are planted in this code, and seeds catch them. Two more were tried and missed, in 24 and 30 seeds: a sale's secret that changes after a loss, and a payout that is not held after one. The oracle takes a lost move as never made, so it cannot see the second. `DividendRebuildTest` has scripts for both.
+
 ## What it costs
 
 `TradeBudgetTest`'s counts for a plain trade are unchanged. A payout was timed with `experiments/dividends/Payout.java`, once for each size, on a busy machine. The ledgers are bare: there is no replication, and no posting reaches a disk.
@@ -41,8 +43,9 @@ These stages give each ledger a backup of another age, and so found an older bug
 | Accounts | By the ledger's clock | Work | Median entry | Longest entry | The same, less collections | Counted memory |
 |---|---|---|---|---|---|---|
 | 10,000,000 | 52 s | 13 s | 2.1 ms | 229 ms | 14 ms | 822 to 2,119 MiB |
+| 40,000,000 | 203 s | 84 s | 4.0 ms | 336 ms | 17 ms | 3,319 to 8,507 MiB |
 
-The memory grows because no account held the currency before.
+The aim was 40 million in 20 minutes, with no entry over 50 ms. Only the default collector's pauses miss it. The memory grows because no account held the currency before.
 
 ## What is left
 

@@ -25,6 +25,7 @@ import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.table.CheckedNumber;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.ledger.view.ActionView.Wait;
@@ -67,7 +68,7 @@ public final class CorporateActions implements RecordDates {
   private long syncFromMillis = Timers.NEVER;
 
   /** How many payouts waited for an operator at the last look. */
-  private long held;
+  private final CheckedNumber held = new CheckedNumber();
 
   /** {@code children} gives the links to those in the securities tree. */
   public CorporateActions(
@@ -339,10 +340,10 @@ public final class CorporateActions implements RecordDates {
       looksAgain |= !sales.handDownPurchases(depository::payerOf);
     }
     dueMillis = Math.min(dueMillis, payout.run(due()));
-    held = 0;
+    held.set(0);
     for (Distribution one : due()) {
       Wait wait = payout.whyWaiting(one);
-      held += wait != null && wait.needsOperator() ? 1 : 0;
+      held.add(wait != null && wait.needsOperator() ? 1 : 0);
       looksAgain |= wait != null && wait != Wait.CASH;
     }
     nextMillis = Math.min(dueMillis, looksAgain ? nowMillis + LOOK_MILLIS : Timers.NEVER);
@@ -407,7 +408,7 @@ public final class CorporateActions implements RecordDates {
 
   /** It follows from this state, so clearing alarms does not end it. */
   public Map<Alarm, Long> standingAlarms() {
-    return held == 0 ? Map.of() : Map.of(Alarm.PAYOUT_HELD, held);
+    return held.get() == 0 ? Map.of() : Map.of(Alarm.PAYOUT_HELD, held.get());
   }
 
   public long heapBytes() {
@@ -423,7 +424,7 @@ public final class CorporateActions implements RecordDates {
   }
 
   private void write(ByteWriter out) {
-    notices.write(out.writeLong(nextMillis).writeLong(syncFromMillis).writeLong(held));
+    notices.write(out.writeLong(nextMillis).writeLong(syncFromMillis).writeLong(held.get()));
     depository.write(out);
     till.write(out);
     payout.write(out);
@@ -435,7 +436,7 @@ public final class CorporateActions implements RecordDates {
     register.restore(in);
     nextMillis = in.readLong();
     syncFromMillis = in.readLong();
-    held = in.readLong();
+    held.set(in.readLong());
     notices.restore(in);
     depository.restore(in);
     till.restore(in);
