@@ -73,6 +73,7 @@ final class Dividends {
             () -> cluster.isWhole() && trail.papers().stream().allMatch(outcomes::hasEnded),
             OUTCOMES_MILLIS);
     registrars.seeOut();
+    simulation.oracle().awaitRecovery(0);
     simulation.heal();
     outcomes.judge(trail.papers());
     registrars.judge();

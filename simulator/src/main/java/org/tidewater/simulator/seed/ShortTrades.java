@@ -405,6 +405,7 @@ final class ShortTrades {
                 && sides()
                     .map(judge::lookUp)
                     .allMatch(now -> now == null || now.status().isFinal()));
+    simulation.oracle().awaitRecovery(0);
     simulation.heal();
     simulation.oracle().compareReplicas();
     trades.forEach(trade -> judge.judge(trade, everOn));
