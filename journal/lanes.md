@@ -1,6 +1,6 @@
 # Lanes and a book
 
-**State: designed and prototyped, and not built.** One thread applies all of a ledger's entries, and one machine sends them, so [a root has a ceiling](relaying-bytes.md#a-roots-ceiling). This is the step past it.
+**State: designed and prototyped, and not built. [Threads under one log](threads-under-one-log.md) were chosen.** One thread applies all of a ledger's entries, and one machine sends them, so [a root has a ceiling](relaying-bytes.md#a-roots-ceiling). This is the step past it.
 The prototypes and the model are in `experiments/lanes`. "Today" below is 0.3.0.
 
 **A busy ledger becomes K lanes and one book, each an ordinary Raft group on one thread. Lanes do the work of each trade and hold no money. The book holds every balance.** Quiet ledgers stay one group.

@@ -83,12 +83,14 @@ public final class RecentCredits {
     words.set(row + TOTAL_BEFORE, totalBefore);
     for (int offset = 0; offset <= last; offset += CLASS_WIDTH) {
       int at = row + offset;
-      words.set(
-          at + GAP,
-          offset + GAP < knownWidth
-              ? smooth(words.get(at + GAP), nowMillis - words.get(at + LATEST))
-              : UNKNOWN);
-      words.set(at + LATEST, nowMillis);
+      boolean isKnown = offset + GAP < knownWidth;
+      long gapMillis = isKnown ? words.get(at + GAP) : UNKNOWN;
+      long sinceMillis = isKnown ? nowMillis - words.get(at + LATEST) : UNKNOWN;
+      // Most of a root's credits follow another of the same entry, and change nothing.
+      if (gapMillis != 0 || sinceMillis != 0) {
+        words.set(at + GAP, smooth(gapMillis, sinceMillis));
+        words.set(at + LATEST, nowMillis);
+      }
     }
   }
 

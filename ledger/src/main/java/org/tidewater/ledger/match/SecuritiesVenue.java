@@ -61,8 +61,12 @@ public final class SecuritiesVenue implements Venue {
 
   /** A bidder has opened its own attempt, so the cash root need not hear of its EXPECT. */
   private static boolean isWanted(OpenRecord offer) {
-    return offer.kind() == Kind.TRADE && !offer.tag().isPresent();
-  }
+    return isWanted(offer.kind(), offer.tag());
+}
+
+private static boolean isWanted(Kind kind, Tag tag) {
+return kind == Kind.TRADE && !tag.isPresent();
+}
 
   @Override
   public void fromRelay(MessageView message, OpenRecord record) {
@@ -83,14 +87,15 @@ public final class SecuritiesVenue implements Venue {
       return;
     }
     matcher.add(offer);
-    offer.setTag(expect.tag());
-    if (isWanted(offer)) {
+    Tag tag = expect.tag();
+offer.setTag(tag);
+if (isWanted(offer.kind(), tag)) {
       toCash.send(new Message.Wanted(expect.hash()));
     }
     OpenRecord early = matcher.waitingBeside(offer);
     if (early != null) {
       Decision marks = matcher.stopWaiting(early);
-      if (expect.tag().isPresent()) {
+      if (tag.isPresent()) {
         lock(early, expect.hash(), marks.tag(), marks.proof());
       } else {
         // The bid that this lock answered has ended.

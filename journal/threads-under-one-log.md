@@ -1,0 +1,49 @@
+# Threads under one log
+
+**Decision: a busy root stays one ledger with one log. Its loop decides, and other threads decode ahead of it and write postings behind it.** [Lanes](lanes.md) are not built. Their prototype stays in `experiments/lanes`.
+
+## The problem
+
+A root has four to eight cores, and [one loop](match-in-one-row.md) cannot be made twice as quick. The target needs 200,000 trades in a second.
+
+## The two designs
+
+Figures are measured (m) or estimated (e).
+
+| | Threads under one log | Lanes and a book |
+|---|---|---|
+| Ceiling of the cash root, on the machines where its loop took 7.3 µs | About 215,000 a second (e): applying at 0.60 with the pages' writes gone, and the rest at 0.8 | Two lanes applied 1.7 times as many as one ledger, and four 3.1 times (m, bare ledgers of 0.3.0) |
+| A trade's wait | The same | Two more commits for each lock. A commit took 15 to 30 ms there when calm, and 57 to 72 ms with a site lost (m). A trade locks at both roots in turn |
+| Keepers | The same | A feed, a base and a run for each lane and the book. After a loss they must all go back to one moment, which nothing does yet |
+| Bookmarks and links | The same | Each child has a link and bookmarks with every lane. That fixed cost already fills the machines |
+| Names | The same | Notes go by address and not by hash, so the mailbox stays in the book, and stays serial |
+| Rebuilding from neighbours | The same | Seals and testimony name positions on one link. Each would need its lane |
+| Record dates | The same | One cut across all lanes |
+| Code | About 400 lines for postings | 10,000 lines before the last five rows (e) |
+
+Threads come near the target and cost a trade nothing. Lanes are still the only way far past it: what is left on the loop is the decision itself.
+
+## What each thread gained
+
+The loop's time for applying, against the same build without that thread, in the [replay](match-in-one-row.md#how-it-was-measured).
+
+| Thread | Cash root | Depository | Largest bank |
+|---|---|---|---|
+| Messages are decoded, and secrets hashed, ahead | 0.95 | 0.89 | |
+| Postings are written behind | 0.93 | 0.88 to 0.94 | |
+| Both | 0.88 | 0.81 | 0.80 |
+
+The replay has no disk. Writing the pages was a further 5% of applying on separate machines, and has left the loop too.
+It decodes on the loop's own core, outside the timing, so it does not show the cost of fetching the result from another.
+
+**Postings.** No decision reads a posting, and the digest takes each one's account, asset and amount on the loop. So the loop only lists them. The other thread makes the lines, chains the pages and writes them. Whatever reads the tape first waits for it, and so do a snapshot and any other use of its files. A failure there halts the host.
+The ledger still has no thread of its own: it hands work to a `Behind`. In the ledger's tests every twin writes as late as it may, and must come to the same pages.
+
+## What lost
+
+| Idea | Result |
+|---|---|
+| Handing over each entry's postings | 0.98 at the cash root, where the profile had promised 0.90. Waking the thread took 2% of the loop, and finding each omnibus in a map 3%. Now about 2,000 go at a time |
+| Waiting for the postings at the end of each entry | Not built. The thread would have to spin between stretches, perhaps on the loop's own physical core |
+| Seals and outboxes behind too | At most 0.86. The digest must cover seals before an entry is confirmed, and a leader sends from its outboxes just then, so the loop would wait. Batches took most of that cost instead |
+| Matching on several threads, by hash | Not built. A lock needs its payer's balance after all earlier settlements, and each link needs its order. A third of applying would stay serial (e), and timers, allowances and snapshots would each be split |
