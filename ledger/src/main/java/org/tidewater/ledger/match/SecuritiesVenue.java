@@ -62,11 +62,11 @@ public final class SecuritiesVenue implements Venue {
   /** A bidder has opened its own attempt, so the cash root need not hear of its EXPECT. */
   private static boolean isWanted(OpenRecord offer) {
     return isWanted(offer.kind(), offer.tag());
-}
+  }
 
-private static boolean isWanted(Kind kind, Tag tag) {
-return kind == Kind.TRADE && !tag.isPresent();
-}
+  private static boolean isWanted(Kind kind, Tag tag) {
+    return kind == Kind.TRADE && !tag.isPresent();
+  }
 
   @Override
   public void fromRelay(MessageView message, OpenRecord record) {
@@ -88,8 +88,8 @@ return kind == Kind.TRADE && !tag.isPresent();
     }
     matcher.add(offer);
     Tag tag = expect.tag();
-offer.setTag(tag);
-if (isWanted(offer.kind(), tag)) {
+    offer.setTag(tag);
+    if (isWanted(offer.kind(), tag)) {
       toCash.send(new Message.Wanted(expect.hash()));
     }
     OpenRecord early = matcher.waitingBeside(offer);
