@@ -7,7 +7,6 @@ import java.util.stream.Stream;
 import org.tidewater.ledger.admission.RefusalRule.Evidence;
 import org.tidewater.ledger.admission.RefusalRule.Meeting;
 import org.tidewater.ledger.admission.StartLine.Standing;
-import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.TidyingPace;
@@ -176,7 +175,8 @@ public final class Pacer {
         needsNotes && window.isBusy() ? Math.min(lagMillis, 3 * ladder.hopMillis() / 2) : 0;
     long reserveMillis =
         Math.clamp(
-            Math.max(window.wakeMillis(nowMillis), ahead.refusedMillis() + RETRIES_MILLIS - nowMillis),
+            Math.max(
+                window.wakeMillis(nowMillis), ahead.refusedMillis() + RETRIES_MILLIS - nowMillis),
             ladder.shortestAttemptMillis() / (isOn ? 1 : 2),
             ladder.longestAttemptMillis());
     Evidence evidence =
@@ -213,7 +213,8 @@ public final class Pacer {
     Lane lane = lane(Route.TRADE);
     long usualMillis = lane.window.usualLagMillis(advancedMillis);
     long waitMillis = lane.line.presses() ? lane.window.millisBehind(lane.line.size(), 0) : 0;
-    Evidence evidence = new Evidence(Meeting.GUESSES, row.rank(), 0, usualMillis, waitMillis, 0, 0, 0);
+    Evidence evidence =
+        new Evidence(Meeting.GUESSES, row.rank(), 0, usualMillis, waitMillis, 0, 0, 0);
     return 3 * RefusalRule.rankedMillis(evidence) / 2
         > context.ladder().expiryMillis(row.deadline()) - row.instructedMillis();
   }
@@ -241,7 +242,9 @@ public final class Pacer {
 
   /** A transfer's receiver sends only an EXPECT, without which its payer's lock would fail. */
   static boolean needsAPlace(InstructionRow row) {
-    return row.awaitsMatch() || row.isDeferred() || (row.has(Direction.OUT) && !row.scope().isInternal());
+    return row.awaitsMatch()
+        || row.isDeferred()
+        || (row.has(Direction.OUT) && !row.scope().isInternal());
   }
 
   private static boolean yields(InstructionRow row) {
@@ -283,8 +286,8 @@ public final class Pacer {
   }
 
   /**
-   * A bid that fails costs twice the messages that one saves. Banks see which purchases bid, so this
-   * never goes by how this ledger's own bids have fared.
+   * A bid that fails costs twice the messages that one saves. Banks see which purchases bid, so
+   * this never goes by how this ledger's own bids have fared.
    */
   private boolean wouldBidFail(InstructionRow row) {
     Ladder ladder = context.ladder();
@@ -453,7 +456,10 @@ public final class Pacer {
     Rows<Details> rows = table.rows().freeze();
     return Frozen.inOrder(
         Frozen.copyOf(out -> {
-          out.writeBoolean(true).writeVarint(advancedMillis).writeVarint(commitMillis).writeVarint(gapMillis);
+          out.writeBoolean(true)
+              .writeVarint(advancedMillis)
+              .writeVarint(commitMillis)
+              .writeVarint(gapMillis);
           lanes.forEach(lane -> lane.window.write(out.writeVarint(lane.standingMillis)));
         }),
         out -> {
@@ -487,5 +493,4 @@ public final class Pacer {
       }
     }
   }
-
 }

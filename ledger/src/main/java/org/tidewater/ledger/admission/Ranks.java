@@ -4,11 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.CommonId;
-import org.tidewater.protocol.value.Kind;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Split;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.value.Kind;
 
 /**
  * Two ledgers that each refused half of their trades by name would leave a quarter whole. So a
@@ -40,5 +38,4 @@ public final class Ranks {
     }
     return digits;
   }
-
 }

@@ -1,31 +1,26 @@
 package org.tidewater.ledger.admission;
 
-import static java.util.Objects.requireNonNull;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.agreement.AgreementRow.Pairing;
+import org.tidewater.ledger.attempt.AttemptRow.Getting;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.instruction.Driver;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.InstructionTable;
 import org.tidewater.ledger.instruction.Phase;
-import org.tidewater.ledger.link.Lag;
 import org.tidewater.ledger.link.Route;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.section.Section;
-import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Tree;
-import org.tidewater.ledger.agreement.AgreementRow.Pairing;
-import org.tidewater.ledger.attempt.AttemptRow.Getting;
 
 /**
  * Lets funded parties start only as fast as the network can take them. It never decides who gets

@@ -31,7 +31,9 @@ final class Window {
   /** The rate is a mean of about this long, and a queue is remembered at least as long. */
   private static final long MEAN_MILLIS = 2_000;
 
-  /** The usual lag rises by a tenth of a second in each, so that no stall passes for an overload. */
+  /**
+   * The usual lag rises by a tenth of a second in each, so that no stall passes for an overload.
+   */
   private static final long USUAL_MILLIS = 3_000;
 
   /** The refused come back together, so a queue is remembered for so many usual lags more. */
@@ -188,13 +190,18 @@ final class Window {
       sample(queueMillis, !line.isEmpty());
     }
     // The line may be all that keeps the lag short, so it is never let go at once.
-    if (isQueue(queueMillis) || line.presses() || (hasQueue(nowMillis) && queueMillis >= stepMillis)) {
+    if (isQueue(queueMillis)
+        || line.presses()
+        || (hasQueue(nowMillis) && queueMillis >= stepMillis)) {
       size = hasQueue(nowMillis) || (!line.isEmpty() && !line.presses()) ? size : 0;
       queueUntilMillis =
           Math.max(queueUntilMillis, nowMillis + MEAN_MILLIS + LAGS_OF_A_WAKE * usualLagMillis);
     }
     yields = line.isEmpty() ? !hasQueue(nowMillis) : !line.presses();
-    least = yields ? Math.max(FEW / 4, owedASecond * 3 / 4) : leastFor(line.size(), lagMillis, queueMillis);
+    least =
+        yields
+            ? Math.max(FEW / 4, owedASecond * 3 / 4)
+            : leastFor(line.size(), lagMillis, queueMillis);
     // Other trades make about six round trips, so the aim of those who yield keeps them quick.
     long aimMillis = yields ? stepMillis / 4 : stepMillis;
     millis = Math.min(millis, aimMillis);

@@ -32,7 +32,6 @@ import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.HashLock;
-import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 

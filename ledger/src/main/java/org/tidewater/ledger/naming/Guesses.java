@@ -44,7 +44,9 @@ public final class Guesses {
     long sinceMillis = Math.max(row.instructedMillis(), pacer.begunMillis(row));
     long halfMillis = (expiryMillis(row) - sinceMillis) / 2;
     long lastsMillis =
-        pacer.calmMillis() == 0 ? halfMillis : Math.min(leastMillis() + backlogMillis(), halfMillis);
+        pacer.calmMillis() == 0
+            ? halfMillis
+            : Math.min(leastMillis() + backlogMillis(), halfMillis);
     // The line may be at the counterparty alone, and notes would start it all again.
     boolean mayQueue = pacer.isBusy() || pacer.calmMillis() == 0;
     return sinceMillis + Math.max(lastsMillis, mayQueue ? atMostAStall(backlogMillis()) : 0);

@@ -275,7 +275,8 @@ public final class Naming implements Principals {
       row.guessUntil(isOver ? 0 : guesses.reviewMillis(row));
       if (context.nowMillis() < row.guessEndMillis()
           && !row.holdsSecret()
-          && !pacer.isMarginal(row) && !pacer.hasLine(Route.TRADE)) {
+          && !pacer.isMarginal(row)
+          && !pacer.hasLine(Route.TRADE)) {
         matching.hintIfPressed(row.slot());
       }
     }

@@ -163,7 +163,11 @@ public final class Parties {
     readiness = new Readiness(context, lag, allocator);
     Pacer pacer =
         new Pacer(
-            context, table, lag, tree -> relays.apply(tree).isParentCongested(), (order, nowMillis) -> naming().noteWaitMillis(order, nowMillis));
+            context,
+            table,
+            lag,
+            tree -> relays.apply(tree).isParentCongested(),
+            (order, nowMillis) -> naming().noteWaitMillis(order, nowMillis));
     gate = new StartGate(context, table, relays, pacer, driver);
     Days days = new Days(context, book, journal, timers, slot -> naming().matching().isBound(slot));
     wakeups = new Wakeups(context, table, timers, days, sweeps);

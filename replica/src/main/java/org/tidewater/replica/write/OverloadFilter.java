@@ -8,7 +8,6 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.admission.Pacer;
 import org.tidewater.ledger.command.Access;
@@ -62,9 +61,7 @@ public final class OverloadFilter {
       List<? extends Command.Request> requests,
       BooleanSupplier awaited,
       Consumer<Answer<List<Result>>> done) {
-    Pacer.Ahead ahead =
-        new Pacer.Ahead(
-            tradesAhead, hostWait.millis(tradesAhead), refusedMillis);
+    Pacer.Ahead ahead = new Pacer.Ahead(tradesAhead, hostWait.millis(tradesAhead), refusedMillis);
     if (ahead.hostMillis() > Pacer.Ahead.LONG_MILLIS) {
       refusedMillis = wallMillis;
     }

@@ -92,7 +92,8 @@ public final class WorkBudget {
     hasHeldBack |= behind > 0 || !line.isEmpty();
     if (sampleMillis >= WORK_MILLIS) {
       inputs = Math.max(LEAST_INPUTS, (3 * inputs + sampleInputs * WORK_MILLIS / sampleMillis) / 4);
-      // Work that waits while the host is idle for a quarter of its time waits only for this budget.
+      // Work that waits while the host is idle for a quarter of its time waits only for this
+      // budget.
       boolean isTooSmall = hasHeldBack && 3 * (nowMillis - sampledMillis) > 4 * sampleMillis;
       long nextMillis = isTooSmall ? 3 * budgetMillis() / 2 : 7 * stretchedMillis / 8;
       stretchedMillis = Math.min(nextMillis, MOST_STRETCHED_MILLIS);
