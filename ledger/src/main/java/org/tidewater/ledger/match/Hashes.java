@@ -31,12 +31,17 @@ final class Hashes {
     }
   }
 
-  private final Rows<Void> rows = new Rows<>(Member.LAYOUT.words());
-  private final Index index = new Index();
+  private Rows<Void> rows = new Rows<>(Member.WIDTH);
+  private Index index = new Index();
   private final Salt salt;
 
   Hashes(Salt salt) {
     this.salt = salt;
+  }
+
+  void clear() {
+    rows = new Rows<>(Member.WIDTH);
+    index = new Index();
   }
 
   int size() {

@@ -43,6 +43,16 @@ class WorkBudgetTest {
   }
 
   @Test
+  void aFollowerTakesOverWithRoomForAsMuchAsItHasBeenApplying() {
+    for (int turn = 0; turn < 100; turn++) {
+      budget.followed(50_000);
+      budget.endTurn(100, 200L * turn);
+    }
+
+    assertThat(alder.roomForMessages()).isBetween(49_000L, 50_000L);
+  }
+
+  @Test
   void theSmallestBatchGoesFirstOnceThereIsRoom() {
     alderTakesAllAndBirchWaits();
     assertThat(cedar.admits(100, 0)).isFalse();
@@ -137,6 +147,20 @@ class WorkBudgetTest {
   void theBudgetFollowsTheSpeedOfTheHost() {
     assertThat(budgetAfterWorkingAt(200)).isBetween(19_000L, 20_000L);
     assertThat(budgetAfterWorkingAt(20)).isBetween(2_000L, 2_100L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 2000", "30, 12000"})
+  void theBudgetGrowsOnlyWhereMessagesWaitBesideAnIdleHost(long turnMillis, long room) {
+    for (int turn = 0; turn < 400; turn++) {
+      alder.proposed(turn, 200, 0, turn * turnMillis);
+      alder.confirmed(turn, turn * turnMillis);
+      alder.noteWaiting(1_000_000);
+      budget.worked(6);
+      budget.endTurn(4, turn * turnMillis);
+    }
+
+    assertThat(alder.roomForMessages()).isBetween(room, room + room / 20);
   }
 
   private long budgetAfterWorkingAt(int inputsAMillisecond) {

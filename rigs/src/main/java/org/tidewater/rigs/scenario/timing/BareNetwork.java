@@ -11,7 +11,11 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
 import org.tidewater.ledger.Ledger;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.view.Directory;
@@ -25,6 +29,7 @@ import org.tidewater.protocol.value.CardKey;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Tag;
 import org.tidewater.replica.seal.CardKeys;
 import org.tidewater.replica.seal.LedgerKey;
 
@@ -88,6 +93,19 @@ final class BareNetwork {
 
   Result apply(LedgerName ledger, Command command) {
     return requireNonNull(nodes.get(ledger)).apply(command);
+  }
+
+  Instruction instruct(LedgerName ledger, ClientId client, Reference reference, Order order) {
+    Secret secret = new Secret(random.nextLong(), random.nextLong(), 0, 0);
+    Result result =
+        apply(
+            ledger,
+            new Command.Instruct(
+                client, reference, order, secret, random.nextLong(), new Tag(random.nextLong())));
+    if (result instanceof Result.Accepted accepted) {
+      return accepted.instruction();
+    }
+    throw new IllegalStateException(ledger + " answered " + result);
   }
 
   /** Lets the firm and the market trade by name. */
