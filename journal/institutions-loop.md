@@ -43,8 +43,26 @@ Three more changes lie outside applying, and were not timed alone. The shares ab
 - Its peers' TLS and socket calls have their own thread, as [a root's](busy-loops.md) do.
 - When part of a batch is put off, the rest is cut from the bytes that were already encoded. Encoding it again was half of the cost of refusing.
 
-With the whole network in one JVM and the leader's loop on a core of its own, that loop took 44 to 51 µs a side at 6,000 a second, and a follower's 28 to 35. Before, at 8,000, they took 46 to 49 and 33 to 37.
-Both were overloaded by the compiler, and so few sides share each entry that two fifths of the leader's time is a fixed cost. **So this shows no gain, and the aim of 22 µs is not shown on real processes.**
+## On real processes
+
+In [the run at `58c030431`](where-the-time-goes.md#at-58c030431), each of this institution's replicas had a machine of 4 cores to itself. That build had every change above but the postings and the cut batches.
+The figures are the loop's running time over seven seconds of each step of `full-stairs`, divided by a seventh of the offered rate.
+
+| Trades a second | Sides a second | The leader's loop ran | µs a side at the leader | At the two followers |
+|---|---|---|---|---|
+| 49,000 | 7,000 | 0.28 | 40 | 27; 36 |
+| 65,000 | 9,400 | 0.35 | 37 | 31; 32 |
+| 82,000 | 11,700 | 0.43 | 37 | 30; 33 |
+| 98,000 | 14,000 | 0.48 | 34 | 27; 31 |
+| 115,000 | 16,400 | 0.57 | 35 | 31; 31 |
+
+**So a side takes 35 µs, and the aim of 22 is missed.** This loop would be full at about 200,000 trades a second of `full`, and at half that of `full-dominant`.
+The earlier 50 µs was on a shared machine, so not all of the fall is due to these changes.
+
+Applying is now 83% of the leader's loop, and its profile is flat. The largest item is writing pages and the log, at 6%, and nearly half of that was postings, which have since left the loop. Checksums and parity are about 9%, which includes waiting for the rows that they check.
+So more threads can gain little. The rest must come from a side that touches fewer tables.
+
+We also ran a small network in one JVM, with the leader's loop on a core of its own. It gave 44 to 51 µs before and after, since the compiler overloaded it and few sides shared each entry. It was no use as a measure.
 
 ## Why results cannot depend on it
 
@@ -63,7 +81,7 @@ Replicas differ in what they have prepared, so a prepared command must give the 
 
 ## What is left
 
-| Share of applying, with all of the above | % |
+| Share of applying the recorded log, with every change | % |
 |---|---|
 | Loading rows ahead, which only the loop's own core can do | 19 |
 | Booking a settlement | 11 |
