@@ -65,6 +65,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [One budget of work](one-budget-of-work.md) | Why did an auction cause elections, and what bounds a host's turn? |
 | [Long pauses and fair lines](long-pauses-and-fair-lines.md) | Why did a host's budget not save the auction? |
 | [One rule for a 429](one-rule-for-a-429.md) | When is a side refused, and why did an overload feed itself? |
+| [One line, one window and one rule](one-controller.md) | Can one controller start and refuse every side, and why did an overload by name waste a third? |
 | [Last retries](last-retries.md) | Which accepted trades expire in an overload? |
 | [Pacing trades that need notes](pacing-notes.md) | How are trades with no common id admitted under load? |
 | [Room for allegements](room-for-allegements.md) | How can full tables of offers always drain? |

@@ -1,6 +1,6 @@
 # One rule for a 429, and why an overload fed itself
 
-**Decision: a new side is refused if it has less time left than it needs. The host's budget follows the time that confirming takes, and its queue refuses by rank.** [The manual](../docs/internals/overload.md) has the rules.
+**Decision: a new side is refused if it has less time left than it needs. The host's budget follows the time that confirming takes, and its queue refuses by rank.** [One controller](one-controller.md) has since replaced that rule.
 
 The aim was one controller in place of eleven. **That is missed.** `RefusalRule` now holds the nine exits of `Pacer.admits` as one figure, but the window, the crowd, the ranks and the wake remain. The model's 150 cases take three minutes, and each of those controls holds up some of them.
 

@@ -15,7 +15,7 @@ The load model loses none at eight times what it first carries, and 687 at twelv
 
 ## Fix
 
-It is open, after [refusing last retries](../last-retries.md) and [a fairer line at each host](../long-pauses-and-fair-lines.md). The next step is to print when each side of a lost trade was taken, at full size.
+It is open. [One controller](../one-controller.md) halves the model's loss. That came after [refusing last retries](../last-retries.md) and [a fairer line at each host](../long-pauses-and-fair-lines.md). The next step is to print when each side of a lost trade was taken, at full size.
 
 ## Test
 

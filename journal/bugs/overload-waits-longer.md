@@ -17,7 +17,7 @@ Their old limits were put back, and four are not met. No trade that was taken is
 
 ## Fix
 
-It is open. For trades by name, the line now shortens once an overload has lasted. [By ticket that failed](../last-retries.md#what-failed): it nearly met the first limit, but refused the backlog of a stall. A bid that waits at the cash root for a seller who is in line is untried.
+It is open. By name, [one controller](../one-controller.md) settles 80 to 93% in that flood, and keeps the line short. [By ticket that failed](../last-retries.md#what-failed): it nearly met the first limit, but refused the backlog of a stall. A bid that waits at the cash root for a seller who is in line is untried.
 
 ## Test
 
