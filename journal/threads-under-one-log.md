@@ -12,7 +12,7 @@ Figures are measured (m) or estimated (e).
 
 | | Threads under one log | Lanes and a book |
 |---|---|---|
-| Ceiling of the cash root, on the machines where its loop took 7.3 µs | About 215,000 a second (e): applying at 0.60 with the pages' writes gone, and the rest at 0.8 | Two lanes applied 1.7 times as many as one ledger, and four 3.1 times (m, bare ledgers of 0.3.0) |
+| Ceiling of the cash root, on the virtual machines of the full network | About 150,000 a second (e), from the 6.5 µs below | Two lanes applied 1.7 times as many as one ledger, and four 3.1 times (m, bare ledgers of 0.3.0) |
 | A trade's wait | The same | Two more commits for each lock. A commit took 15 to 30 ms there when calm, and 57 to 72 ms with a site lost (m). A trade locks at both roots in turn |
 | Keepers | The same | A feed, a base and a run for each lane and the book. After a loss they must all go back to one moment, which nothing does yet |
 | Bookmarks and links | The same | Each child has a link and bookmarks with every lane. That fixed cost already fills the machines |
@@ -21,7 +21,7 @@ Figures are measured (m) or estimated (e).
 | Record dates | The same | One cut across all lanes |
 | Code | About 400 lines for postings | 10,000 lines before the last five rows (e) |
 
-Threads come near the target and cost a trade nothing. Lanes are still the only way far past it: what is left on the loop is the decision itself.
+Threads carry the steady rate and cost a trade nothing. **On those machines a spike of 200,000 still queues,** for about a third of a second (e). Lanes would drain it, but would add 60 to 280 ms to every trade (e). They are still the only way to a much higher rate, since what is left on the loop is the decision itself.
 
 ## What each thread gained
 
@@ -38,6 +38,17 @@ It decodes on the loop's own core, outside the timing, so it does not show the c
 
 **Postings.** No decision reads a posting, and the digest takes each one's account, asset and amount on the loop. So the loop only lists them. The other thread makes the lines, chains the pages and writes them. Whatever reads the tape first waits for it, and so do a snapshot and any other use of its files. A failure there halts the host.
 The ledger still has no thread of its own: it hands work to a `Behind`. In the ledger's tests every twin writes as late as it may, and must come to the same pages.
+
+## On separate machines
+
+The full network ran its stairs once before these changes and [the others](match-in-one-row.md), at `eecf645c9`, and once after, at `58c030431`. These are from the 40th second to the 100th, when it was overloaded and tried many trades twice.
+
+| The busiest loop, µs for each trade that settled | Before | After |
+|---|---|---|
+| Cash root | 7.8 | 6.5 |
+| Depository | 7.3 | 5.5 |
+
+**That is less than the replay promised, and far from the aim of 2.5.** The two runs had different machines, and the second also sent the log once and had wider inlining. Applying is still 80 to 88% of each loop, and its profile has the replay's shape, at twice the time. The thread for postings took an eighth as long as the loop, and the one that decodes a sixteenth.
 
 ## What lost
 
