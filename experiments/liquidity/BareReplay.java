@@ -23,6 +23,8 @@ import org.tidewater.protocol.wire.ByteWriter;
  *
  * <p>Arguments: the mean delay of a hop in ms, the first and last seed, and workloads by name. With
  * {@code -DnoBids=true} every trade waits for READY. {@code -Drate} and {@code -Dseconds} set the load.
+ * {@code -Dparts=true} allows parts, {@code -DsmallParts=true} makes each a sixteenth, and {@code
+ * -DnoPause=true} turns the pause off.
  */
 public final class BareReplay {
   private static final long ZERO = 1_800_000_000_000L;
@@ -47,6 +49,7 @@ public final class BareReplay {
   private long inputs;
   private long bytes;
   private double centSeconds;
+  private long settledCents;
 
   private final class Node {
     final Ledger ledger;
@@ -192,14 +195,23 @@ public final class BareReplay {
             topology.scope(own.ledger(), other),
             0,
             ticket);
-    return instruct(
-        own.ledger(),
-        party.name().substring(0, 1) + index,
-        NamedTrades.goesByName(workload, trade) ? NamedTrades.named(order, trade, other) : order);
+    if (NamedTrades.goesByName(workload, trade)) {
+      if (Boolean.getBoolean("smallParts")) {
+        var least = new Leg(trade.isin(), new Amount(PartRule.leastOf(trade.quantity())));
+        order = order.remarked(Remarks.NONE.splitting(new PartRule(least, false)));
+      }
+      order = NamedTrades.named(order, trade, other);
+    }
+    return instruct(own.ledger(), party.name().substring(0, 1) + index, order);
   }
 
   private void tell(Instruction outcome) {
     String reference = outcome.reference().value();
+    if (reference.startsWith("S") && outcome.status() == Status.SETTLED) {
+      settledCents += workload.trades().get(Integer.parseInt(reference.substring(1))).amount();
+    } else if (reference.startsWith("S") && outcome.parts() != null) {
+      settledCents += outcome.parts().cashUnits();
+    }
     if (!reference.startsWith("f")) {
       answers.tell(
           Integer.parseInt(reference.substring(1)),
@@ -212,6 +224,14 @@ public final class BareReplay {
   private BareReplay run() {
     workload.holdings().forEach(this::fund);
     NamedTrades.introduce(workload, this::institutionKey, (ledger, card) -> nodes.get(ledger).apply(card));
+    for (LedgerName name : topology.names(LedgerKind.INSTITUTION)) {
+      if (Boolean.getBoolean("parts")) {
+        nodes.get(name).apply(new Command.SetPartials(Subtree.WHOLE, true, Revision.ANY));
+      }
+      if (Boolean.getBoolean("noPause")) {
+        nodes.get(name).apply(new Command.SetPause(Subtree.WHOLE, PausePolicy.OFF, Revision.ANY));
+      }
+    }
     runUntil(ZERO);
     long endMillis = ZERO;
     for (int next = 0; next < workload.trades().size(); next++) {
@@ -234,6 +254,10 @@ public final class BareReplay {
       }
     }
     return this;
+  }
+
+  private double percentOfValue() {
+    return 100.0 * settledCents / workload.trades().stream().mapToLong(Trade::amount).sum();
   }
 
   private ReplayFigures figures() {
@@ -277,7 +301,7 @@ public final class BareReplay {
 
   public static void main(String[] args) {
     System.out.println(
-        "workload      worst %  mean %  p50 ms  p95 ms  p99 ms  worst ms  largest ms  attempts  locked/settled s  messages  bytes");
+        "workload      worst %  mean %  p50 ms  p95 ms  p99 ms  worst ms  largest ms  attempts  locked/settled s  messages  bytes  value %: worst, mean");
     for (String name : List.of(args).subList(3, args.length)) {
       Recipe recipe = Recipe.named(name);
       List<BareReplay> runs =
@@ -287,7 +311,7 @@ public final class BareReplay {
               .map(workload -> new BareReplay(workload, Integer.parseInt(args[0])).run())
               .toList();
       System.out.printf(
-          "%-13s %7.2f %7.2f %7s %7s %7s %9s %11s %9.2f %17.3f %9.1f %6.0f%n",
+          "%-13s %7.2f %7.2f %7s %7s %7s %9s %11s %9.2f %17.3f %9.1f %6.0f %15.1f %5.1f%n",
           name,
           runs.stream().mapToDouble(run -> run.figures().percentOfIdeal()).min().orElseThrow(),
           mean(runs, run -> run.figures().percentOfIdeal()),
@@ -299,7 +323,9 @@ public final class BareReplay {
           mean(runs, BareReplay::attemptsPerSettlement),
           mean(runs, run -> run.centSeconds / run.settled().mapToLong(Trade::amount).sum()),
           mean(runs, run -> 1.0 * run.inputs / run.settled().count()),
-          mean(runs, run -> 1.0 * run.bytes / run.settled().count()));
+          mean(runs, run -> 1.0 * run.bytes / run.settled().count()),
+          runs.stream().mapToDouble(BareReplay::percentOfValue).min().orElseThrow(),
+          mean(runs, BareReplay::percentOfValue));
     }
   }
 }

@@ -19,6 +19,7 @@ class DeskPagesTest {
       assertThat(terminal.follow(Manual.read("docs/integrate/credentials.md")))
           .contains("trader of growth at alder");
       terminal.follow(Manual.read("docs/integrate/dividends.md"));
+      terminal.follow(Manual.read("docs/integrate/parts.md"));
     } finally {
       Tidewater.commandLine().execute("down", "--dir", folder.resolve(".tidewater").toString());
     }

@@ -45,7 +45,7 @@ public enum Recipe {
   THIN_MARKET(200, 20, "random trades among accounts that are often short"),
   OVERSOLD(200, 20, "one account sells far more than it buys"),
   DECLINED(200, 20, "a buyer is short just as its seller locks, so the attempt is retried"),
-  THIN_CASH(950, 20, "uneven trades through dealers, with little more cash than each needs net"),
+  THIN_CASH(190, 100, "uneven trades through dealers, with little more cash than each needs net"),
   GRIDLOCK(200, 20, "rings in which each party waits for the next one's cash");
 
   private final int rate;

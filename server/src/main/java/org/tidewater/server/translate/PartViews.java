@@ -34,12 +34,12 @@ final class PartViews {
     Asset security = securities.asset();
     Asset currency = requireNonNull(order.cash()).asset();
     List<Parts.Part> settled = new ArrayList<>();
-    long quantity = 0;
+    long units = 0;
     long interest = 0;
     for (Match.Part part : parts.settled()) {
-      quantity += part.quantity();
+      units += part.quantity();
       // Like the cash, it is rounded on the running total.
-      long upTo = PartRule.shareOf(order.accruedUnits(), quantity, securities.units());
+      long upTo = PartRule.shareOf(order.accruedUnits(), units, securities.units());
       settled.add(
           new Parts.Part(
               Decimals.format(security, part.quantity()),
@@ -51,9 +51,9 @@ final class PartViews {
     }
     return new Parts(
         Decimals.format(security, parts.step()),
-        Decimals.format(security, quantity),
+        Decimals.format(security, units),
         Decimals.format(currency, parts.cashUnits()),
-        Decimals.format(security, securities.units() - quantity),
+        Decimals.format(security, securities.units() - units),
         Decimals.format(currency, requireNonNull(match.agreed()).cashUnits() - parts.cashUnits()),
         unlessZero(currency, order.accruedUnits() - interest),
         parts.rest() == null ? null : InstructionViews.status(parts.rest()),
