@@ -326,7 +326,11 @@ public final class OpenRecord extends Row {
   }
 
   public Asset asset() {
-    return new Asset(get(ASSET));
+    return new Asset(packedAsset());
+  }
+
+  long packedAsset() {
+    return get(ASSET);
   }
 
   long units() {
