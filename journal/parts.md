@@ -55,6 +55,12 @@ A trade never resumes after a loss, since [nothing that was open does](epochs.md
 - We assumed that the last answer of a match wakes the issuer. It does not, so a row that awaits it keeps the timer for its offer.
 - 0.5.0 took `NPAR` and kept nothing of it. So instructions that are open at the upgrade stay whole.
 
+## The thin-cash day
+
+The study's day offers 950 trades a second for 20 s. Four cores could not carry that, and settled 85.6% of its value with a median wait of 24 s. A later cut-off gave only 87.8%. No trade that was left had both the shares and the cash for its next part, so that was gridlock and no lost wake-up. The study's model also falls, from 99% to about 93%, when a settlement takes 0.3 to 3 s. The workload now spreads the same number of trades over 100 s. That run settled 98.2%, where the model gives 97.8%.
+
+`dealer` on real processes was starved by other work, and gave 32% gross and 20% with parts of a sixteenth. RERUN
+
 ## Not done
 
 A JSON or CSV statement shows each part, but not what remains. That takes a look-up for each movement, which only the ISO statements pay for.
