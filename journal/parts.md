@@ -59,7 +59,7 @@ A trade never resumes after a loss, since [nothing that was open does](epochs.md
 
 The study's day offers 950 trades a second for 20 s. Four cores could not carry that, and settled 85.6% of its value with a median wait of 24 s. A later cut-off gave only 87.8%. No trade that was left had both the shares and the cash for its next part, so that was gridlock and no lost wake-up. The study's model also falls, from 99% to about 93%, when a settlement takes 0.3 to 3 s. The workload now spreads the same number of trades over 100 s. That run settled 98.2%, where the model gives 97.8%.
 
-`dealer` on real processes was starved by other work, and gave 32% gross and 20% with parts of a sixteenth. RERUN
+`dealer` is decided by latency, and we had no cores to run it calmly. Two starved pairs of runs settled 32% and 39% of its value gross, and 20% and 31% with parts. In the second pair the median waits were 1.1 and 1.4 s. In virtual time the two are level: 73.0% each at 3 ms a hop, 37.5% and 37.1% at 40 ms, and 16.4% and 16.5% at 120 ms.
 
 ## Not done
 
