@@ -131,6 +131,10 @@ public record CorporateAction(
       String amount,
       boolean owes) {}
 
+  /** The same claim, as a look-up of its trade shows it. */
+  public record ClaimDue(
+      String corporateAction, String account, String currency, String amount, boolean owes) {}
+
   /** Some of them, in order of client, reference and account. */
   public record Claims(
       Terms terms, List<Claim> claims, @Nullable String next, Consistency consistency) {}

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param settledOtherwise in a look-up of one that is lost, true if an amendment of it has settled
  * @param description only if it came as a sese.023, as does {@code pool}
  * @param parts only once it has gone on in parts
+ * @param claimDue in a look-up, if it settled on the wrong side of a corporate action's record time
  */
 public record InstructionState(
     String reference,
@@ -58,7 +59,8 @@ public record InstructionState(
     @Nullable Boolean settledOtherwise,
     @Nullable Description description,
     @Nullable Pool pool,
-    @Nullable Parts parts) {
+    @Nullable Parts parts,
+    @Nullable List<CorporateAction.ClaimDue> claimDue) {
   /**
    * Its terms as their next amendment, with the priority and the hold that it has now. A wait for a
    * second person is no hold of its own, and would outlast the approval if it were sent as one.
@@ -161,6 +163,7 @@ public record InstructionState(
         settledOtherwise,
         description,
         pool,
-        parts);
+        parts,
+        claimDue);
   }
 }

@@ -163,6 +163,18 @@ public final class DocumentText {
                         part.path("quantity").asString(),
                         part.path("amount").asString(),
                         part.path("settled_at").asString())));
+      } else if (name.equals("claim_due")) {
+        value.forEach(claim ->
+            addField(
+                text,
+                name,
+                "%s %s %s %s of %s"
+                    .formatted(
+                        claim.path("account").asString(),
+                        claim.path("owes").asBoolean() ? "owes" : "is owed",
+                        claim.path("amount").asString(),
+                        claim.path("currency").asString(),
+                        claim.path("corporate_action").asString())));
       } else if (value.isArray()) {
         value.forEach(share ->
             addField(

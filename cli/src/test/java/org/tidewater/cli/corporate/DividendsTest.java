@@ -1,5 +1,6 @@
 package org.tidewater.cli.corporate;
 
+import org.tidewater.api.client.LedgerClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.cli.live.LiveNetwork.ACCOUNT;
 import static org.tidewater.cli.live.LiveNetwork.ALDER;
@@ -139,6 +140,20 @@ class DividendsTest {
         .isNotEmpty()
         .containsExactlyInAnyOrderElementsOf(
             claims(BIRCH).stream().map(amount -> -amount).toList());
+    LedgerClient alder = live.client(ALDER);
+    CorporateAction.Claim claim =
+        alder
+            .corporateActions()
+            .claims("div-1", null, Consistency.FRESH)
+            .join()
+            .claims()
+            .getFirst();
+    assertThat(live.succeed("lookup --ledger alder " + claim.reference()))
+        .contains(
+            "%s %s %s USD of div-1"
+                .formatted(ACCOUNT, claim.owes() ? "owes" : "is owed", claim.amount()));
+    Trading.Deal early = before.getFirst();
+    assertThat(live.client(early.seller()).lookUp(early.reference()).join().claimDue()).isNull();
   }
 
   @Test

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.CorporateAction.Terms;
-import org.tidewater.api.json.CorporateAction.Type;
+import org.tidewater.api.json.CorporateAction;
 import org.tidewater.files.FileException;
 import org.tidewater.files.Problem;
 import org.tidewater.files.csv.CsvRow;
@@ -115,10 +115,10 @@ public final class CorporateActionFile {
   }
 
   /** With the codes of ISO 20022. */
-  private static Type type(String word) {
+  private static CorporateAction.Type type(String word) {
     return switch (word.toLowerCase(Locale.ROOT)) {
-      case "dividend", "cash dividend", "dvca" -> Type.DIVIDEND;
-      case "coupon", "interest", "intr" -> Type.COUPON;
+      case "dividend", "cash dividend", "dvca" -> CorporateAction.Type.DIVIDEND;
+      case "coupon", "interest", "intr" -> CorporateAction.Type.COUPON;
       default -> throw new IllegalArgumentException("only a dividend or a coupon can be announced");
     };
   }

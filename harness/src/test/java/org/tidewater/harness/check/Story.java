@@ -220,6 +220,7 @@ final class Story {
             null,
             null,
             null,
+            null,
             null));
   }
 

@@ -1,5 +1,14 @@
 package org.tidewater.server.translate;
 
+import static java.util.Objects.requireNonNull;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.ArrayList;
+import org.tidewater.ledger.corporate.ActionReader;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Instruction;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
@@ -216,6 +225,35 @@ public final class CorporateViews {
         Decimals.format(terms.security(), claim.quantity()),
         Decimals.format(terms.currency(), claim.amount()),
         claim.owes());
+  }
+
+  /** Null if this instruction neither owes nor is owed. */
+  public static @Nullable List<CorporateAction.ClaimDue> claimDue(
+      ActionReader actions, ClientId client, Instruction instruction) {
+    Split securities =
+        instruction.order() instanceof Order.Settle order ? order.securities() : null;
+    List<ActionView.MarketClaim> claims =
+        securities == null
+            ? List.of()
+            : actions.claimsOf(securities.asset(), client, instruction.reference());
+    if (claims.isEmpty()) {
+      return null;
+    }
+    Map<ActionId, Asset> currencies = new HashMap<>();
+    List<CorporateAction.ClaimDue> due = new ArrayList<>();
+    for (ActionView.MarketClaim claim : claims) {
+      Asset currency =
+          currencies.computeIfAbsent(
+              claim.action(), id -> requireNonNull(actions.find(id)).terms().currency());
+      due.add(
+          new CorporateAction.ClaimDue(
+              claim.action().toString(),
+              claim.account().value(),
+              currency.code(),
+              Decimals.format(currency, claim.amount()),
+              claim.owes()));
+    }
+    return due;
   }
 
   private static CorporateAction.Status status(ActionView.Status status) {

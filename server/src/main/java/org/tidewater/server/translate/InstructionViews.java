@@ -1,5 +1,6 @@
 package org.tidewater.server.translate;
 
+import org.tidewater.api.json.CorporateAction;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
@@ -82,6 +83,16 @@ public final class InstructionViews {
       long nowMillis,
       @Nullable Consistency consistency,
       boolean numbered) {
+    return state(client, instruction, nowMillis, consistency, numbered, null);
+  }
+
+  public static InstructionState state(
+      ClientId client,
+      Instruction instruction,
+      long nowMillis,
+      @Nullable Consistency consistency,
+      boolean numbered,
+      @Nullable List<CorporateAction.ClaimDue> claimDue) {
     String reference = instruction.reference().value();
     Order order = instruction.order();
     Standing standing = instruction.standing();
@@ -120,7 +131,8 @@ public final class InstructionViews {
             ? Description.ofLine(settle.remarks().description())
             : null,
         order instanceof Order.Settle settle ? pool(reference, settle) : null,
-        PartViews.of(instruction));
+        PartViews.of(instruction),
+        claimDue);
   }
 
   private static @Nullable Pool pool(String reference, Order.Settle order) {

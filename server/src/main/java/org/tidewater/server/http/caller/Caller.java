@@ -1,5 +1,6 @@
 package org.tidewater.server.http.caller;
 
+import org.tidewater.server.translate.CorporateViews;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -130,12 +131,14 @@ public record Caller(
    * its work for other desks.
    */
   public InstructionState view(ClientId owner, Instruction instruction, Consistency consistency) {
+    LedgerReader books = replica().inspect();
     return InstructionViews.state(
         owner,
         instruction,
         replica().agreedMillis(),
         consistency,
-        mayFollow(owner, replica().inspect()));
+        mayFollow(owner, books),
+        CorporateViews.claimDue(books.corporateActions(), owner, instruction));
   }
 
   public void require(Rights needed, @Nullable String field) {
