@@ -25,6 +25,7 @@ final class Applier {
   private long loaded;
 
   private long mostVisits;
+  private long inputsApplied;
 
   Applier(Parts parts) {
     this.parts = parts;
@@ -42,6 +43,7 @@ final class Applier {
       results.add(apply(timeMillis, command, inputs, first));
       first += Inputs.countIn(command);
     }
+    inputsApplied += first;
     parts.reception.endEntry();
     parts.parties.endEntry();
     parts.links.endEntry();
@@ -169,6 +171,10 @@ final class Applier {
         parts.actions.heardLevelOf(link);
       }
     }
+  }
+
+  long inputsApplied() {
+    return inputsApplied;
   }
 
   long mostVisits() {

@@ -1,6 +1,9 @@
 package org.tidewater.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.LedgerName;
@@ -53,6 +56,7 @@ final class HostedReplica {
   private Position awaitedOnDisk = Position.START;
   private long awakeUntilMillis;
   private long reportedIndex;
+  private long countedInputs;
 
   /** {@code number} is its place among the host's replicas. */
   HostedReplica(HostContext loop, int number) {
@@ -265,10 +269,20 @@ final class HostedReplica {
     awakeUntilMillis = loop.nowMillis() + AWAKE_MILLIS;
   }
 
-  long napUntilMillis() {
+  void heed(Consumer<HostId> urgent) {
+    members.forEach(urgent);
+    if (config.keeper() != null) {
+      urgent.accept(config.keeper().host());
+    }
+    if (leadership != null) {
+      leadership.heed(parent -> requireNonNull(uplink.hostsOf(parent)).forEach(urgent));
+    }
+  }
+
+  long napUntilMillis(boolean heeds) {
     return leadership == null || loop.nowMillis() < awakeUntilMillis
         ? 0
-        : leadership.napUntilMillis();
+        : leadership.napUntilMillis(heeds);
   }
 
   private void receive(int peer, PeerMessage message) {
@@ -363,11 +377,24 @@ final class HostedReplica {
     if (leading != null && !member.crossCheck().isDisputed()) {
       due = Math.min(due, leading.step(nowMillis));
     }
+    countInputs(leading == null);
     clients.tell();
     due = Math.min(due, clients.dueMillis(nowMillis));
     countOwnDiskAfterSync();
     due = Math.min(due, member.endTurn(nowMillis));
-    return leading != null && due > nowMillis ? leading.onBeat(due, nowMillis) : due;
+    if (leading == null) {
+      return due;
+    }
+    due = Math.min(due, leading.shareBookmarks(nowMillis));
+    return due > nowMillis ? leading.onBeat(due, nowMillis) : due;
+  }
+
+  private void countInputs(boolean follows) {
+    long inputs = member.ledger().inputsApplied();
+    if (follows && loop.config().replicas().size() == 1) {
+      loop.budget().followed(Math.max(0, inputs - countedInputs)); // A copy counts from 0 again.
+    }
+    countedInputs = inputs;
   }
 
   private void countOwnDiskAfterSync() {
