@@ -1,5 +1,6 @@
 package org.tidewater.cli.corporate;
 
+import org.tidewater.api.json.Approval;
 import org.tidewater.api.client.LedgerClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.cli.live.LiveNetwork.ACCOUNT;
@@ -161,7 +162,11 @@ class DividendsTest {
   void anUnfundedPayingLedgerLeavesTheVouchersAndPaysOnceItIsFunded() throws Exception {
     String pay = "corporate-action pay --ledger meridian div-1 --total ";
     assertThat(live.fail(pay + "74000.01")).contains("wrong_total");
-    live.succeed(pay + "74000.00");
+    live.succeed("credential issue otto --role operator --ledger meridian --out " + otto());
+    live.succeed("four-eyes --ledger meridian --moves");
+    assertThat(live.fail(pay + "74000.00")).contains("awaiting_approval");
+    assertThat(at(MERIDIAN).waitsFor()).isEqualTo(Wait.APPROVAL);
+    approve("div-1: 74000.00 USD");
     live.succeed(pay + "74000.00");
     LiveNetwork.await(
         "birch is asked for cash",
@@ -227,6 +232,32 @@ class DividendsTest {
     assertThat(paid(ALDER, DESK)).containsExactly(proceedsOf(SET_ASIDE));
     assertThat(live.succeed("balances --ledger birch paying-agent")).isEqualTo(agent);
     assertAudited();
+  }
+
+  @Test
+  @Order(6)
+  void underFourEyesAnAnnouncementWaitsForASecondOperator() {
+    String announce =
+        "corporate-action announce div-2 --ledger meridian --currency USD --rate 0.125"
+            + " --record-date 2099-01-05T10:00:00Z --paying-ledger birch --isin "
+            + SHARES;
+
+    assertThat(live.fail(announce)).contains("awaiting_approval");
+    assertThat(live.succeed("corporate-action list --ledger meridian")).doesNotContain("div-2");
+    approve("paid at 2099-01-05T10:00:00Z, through birch");
+    assertThat(live.succeed("corporate-action list --ledger meridian")).contains("div-2");
+    live.succeed(announce);
+  }
+
+  private static Path otto() {
+    return folder.resolve("otto.json");
+  }
+
+  /** The one request that waits at the depository, which must end with these words. */
+  private static void approve(String words) {
+    List<Approval> waiting = live.client(MERIDIAN).approvals().waiting(null).join().approvals();
+    assertThat(waiting).singleElement().extracting(Approval::text).asString().endsWith(words);
+    live.succeed("approve --profile " + otto() + " " + waiting.getFirst().id());
   }
 
   private static void allocateTheTrades() {

@@ -1,5 +1,6 @@
 package org.tidewater.server.translate;
 
+import org.tidewater.ledger.command.CorporateAction;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -112,6 +113,14 @@ public final class ApprovalViews {
     return Fields.required("id", given.id(), id -> new Approving.Decide(id, approves));
   }
 
+  private static String text(Action asked, @Nullable String detail) {
+    return "%s %s: %s"
+        .formatted(
+            Json.name(asked.verb()).replace('_', ' '),
+            asked.subject(),
+            Objects.requireNonNullElse(detail, asked.detail()));
+  }
+
   /** Empty if its instruction has ended. */
   public static Optional<Approval> view(Proposal proposal, LedgerReader books) {
     Action asked = requireNonNull(Actions.of(proposal.maker(), proposal.request()));
@@ -130,10 +139,9 @@ public final class ApprovalViews {
           case Approving.SetRule change ->
               "set the rule for approvals to "
                   + Json.MAPPER.writeValueAsString(view(change.rule()));
-          default ->
-              "%s %s: %s"
-                  .formatted(
-                      Json.name(asked.verb()).replace('_', ' '), asked.subject(), asked.detail());
+          case CorporateAction request ->
+              text(asked, CorporateViews.detail(request.word(), books.corporateActions()));
+          default -> text(asked, null);
         };
     return Optional.ofNullable(text)
         .map(words ->

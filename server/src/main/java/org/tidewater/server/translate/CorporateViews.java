@@ -1,5 +1,8 @@
 package org.tidewater.server.translate;
 
+import org.tidewater.ledger.command.CorporateAction.Correct;
+import org.tidewater.ledger.command.CorporateAction.Pay;
+import org.tidewater.ledger.command.Command;
 import static java.util.Objects.requireNonNull;
 import java.util.Map;
 import java.util.HashMap;
@@ -225,6 +228,25 @@ public final class CorporateViews {
         Decimals.format(terms.security(), claim.quantity()),
         Decimals.format(terms.currency(), claim.amount()),
         claim.owes());
+  }
+
+  /** The figure of a payment or a correction, with its decimals. Null for any other request. */
+  static @Nullable String detail(Command word, ActionReader actions) {
+    return switch (word) {
+      case Pay(var id, long total) when actions.find(id) instanceof ActionView action -> {
+        Asset currency = action.terms().currency();
+        yield Decimals.format(currency, total) + " " + currency.code();
+      }
+      case Correct change when actions.find(change.id()) instanceof ActionView action -> {
+        Asset security = action.terms().security();
+        yield "%s held %s %s"
+            .formatted(
+                change.account(),
+                Decimals.format(security, change.position().units()),
+                security.code());
+      }
+      default -> null;
+    };
   }
 
   /** Null if this instruction neither owes nor is owed. */

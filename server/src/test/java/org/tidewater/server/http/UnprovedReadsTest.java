@@ -1,5 +1,9 @@
 package org.tidewater.server.http;
 
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.ledger.command.Command;
+import java.time.temporal.ChronoUnit;
+import org.tidewater.api.json.SupplyRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.server.http.ApiRig.OPERATOR;
 
@@ -29,7 +33,13 @@ class UnprovedReadsTest extends WithClient {
   void eachIsMarked(Endpoint endpoint) throws Exception {
     Instant deadline = Instant.now().plusSeconds(600);
     client.instruct(InstructionRequest.receive("r", deadline).leg(SHARES, 1, "a").build()).join();
-    String path = endpoint.path().replace("{reference}", "r") + "?consistency=";
+    boolean namesAnAction = endpoint == Endpoint.ENTITLEMENTS || endpoint == Endpoint.MARKET_CLAIMS;
+    if (namesAnAction) {
+      announce(deadline);
+    }
+    String path =
+        endpoint.path().replace("{reference}", "r")
+            + (namesAnAction ? "?id=div&consistency=" : "?consistency=");
     String body = endpoint == Endpoint.MESSAGES ? STATUS_QUERY : "";
 
     var unproved = rig.send(OPERATOR, endpoint.method(), path + "as_it_stands", body);
@@ -38,5 +48,20 @@ class UnprovedReadsTest extends WithClient {
     assertThat(unproved.statusCode()).as(unproved.body()).isEqualTo(200);
     assertThat(unproved.headers().firstValue(MARK)).contains("as_it_stands");
     assertThat(fresh.headers().firstValue(MARK)).isEmpty();
+  }
+
+  private void announce(Instant record) throws Exception {
+    synchronized (rig.csd) {
+      var _ = rig.csd.apply(System.currentTimeMillis(), new Command.SealKey(new Secret(1, 2, 3, 4)));
+    }
+    client.issue(SupplyRequest.of("issue", "a", SHARES, 10)).join();
+    String terms =
+        """
+        {"id": "div", "type": "dividend", "isin": "%s", "currency": "USD", "rate": "1",
+         "record_date": "%s", "paying_ledger": "child"}
+        """
+            .formatted(ApiRig.ISIN, record.truncatedTo(ChronoUnit.SECONDS));
+    var answer = rig.send(OPERATOR, "POST", "corporate-actions", terms);
+    assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
   }
 }
