@@ -1,7 +1,5 @@
 package org.tidewater.cli.corporate;
 
-import org.tidewater.api.json.Approval;
-import org.tidewater.api.client.LedgerClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.cli.live.LiveNetwork.ACCOUNT;
 import static org.tidewater.cli.live.LiveNetwork.ALDER;
@@ -29,7 +27,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.client.OperatorClient;
+import org.tidewater.api.json.Approval;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.CorporateAction;
 import org.tidewater.api.json.CorporateAction.Entitlement;

@@ -1,6 +1,5 @@
 package org.tidewater.server.translate;
 
-import org.tidewater.ledger.command.CorporateAction;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -26,6 +25,7 @@ import org.tidewater.ledger.command.Allocation;
 import org.tidewater.ledger.command.ApprovalRule;
 import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Order;

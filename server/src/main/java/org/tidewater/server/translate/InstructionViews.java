@@ -1,6 +1,5 @@
 package org.tidewater.server.translate;
 
-import org.tidewater.api.json.CorporateAction;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.CorporateAction;
 import org.tidewater.api.json.Description;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;

@@ -1,18 +1,18 @@
 package org.tidewater.server.http;
 
-import org.tidewater.protocol.value.Secret;
-import org.tidewater.ledger.command.Command;
-import java.time.temporal.ChronoUnit;
-import org.tidewater.api.json.SupplyRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.server.http.ApiRig.OPERATOR;
 
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.SupplyRequest;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.protocol.value.Secret;
 import org.tidewater.server.http.route.Endpoint;
 
 class UnprovedReadsTest extends WithClient {
@@ -52,7 +52,8 @@ class UnprovedReadsTest extends WithClient {
 
   private void announce(Instant record) throws Exception {
     synchronized (rig.csd) {
-      var _ = rig.csd.apply(System.currentTimeMillis(), new Command.SealKey(new Secret(1, 2, 3, 4)));
+      var _ =
+          rig.csd.apply(System.currentTimeMillis(), new Command.SealKey(new Secret(1, 2, 3, 4)));
     }
     client.issue(SupplyRequest.of("issue", "a", SHARES, 10)).join();
     String terms =

@@ -1,6 +1,5 @@
 package org.tidewater.server.http.caller;
 
-import org.tidewater.server.translate.CorporateViews;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -32,6 +31,7 @@ import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.translate.Conditions;
+import org.tidewater.server.translate.CorporateViews;
 import org.tidewater.server.translate.InstructionViews;
 import org.tidewater.server.translate.Refusals;
 
