@@ -241,7 +241,7 @@ class BookmarksTest extends KeptNetwork {
     List<Machine> followers = new ArrayList<>(rig.followers(CSD));
     long sinceMillis = rig.nowMillis;
     rig.run(2_000);
-    followers.sort(Comparator.comparing(one -> timesTold(one, sinceMillis)));
+    followers.sort(Comparator.comparingLong(one -> timesTold(one, sinceMillis)));
     assertThat(timesTold(followers.getFirst(), sinceMillis)).isBetween(8L, 11L);
     assertThat(timesTold(followers.getLast(), sinceMillis)).isGreaterThanOrEqualTo(40);
 

@@ -115,10 +115,38 @@ class ListedLeadersTest {
     workFor(4_000, north, 0);
     north.busyPercent = 88;
     south.busyPercent = 80;
-    workFor(30_000, north, 0);
+    workFor(130_000, north, 0);
 
     south.busyPercent = 60;
-    workFor(30_000, south, 1);
+    workFor(140_000, south, 1);
+  }
+
+  @Test
+  void aWorkingLeaderSitsOutSpellsOfCrowdingButLeavesAFullMachineSoon() {
+    workFor(4_000, north, 0);
+    for (int spell = 0; spell < 3; spell++) {
+      north.busyPercent = 90;
+      workFor(28_000, north, 0);
+      north.busyPercent = 80;
+      workFor(1_000, north, 0);
+    }
+
+    north.busyPercent = 95;
+    workFor(26_000, south, 1);
+  }
+
+  @Test
+  void aWorkingLeaderTakesNoLullForRoom() {
+    workFor(4_000, north, 0);
+    for (int spike = 0; spike < 10; spike++) {
+      south.busyPercent = 90;
+      workFor(2_000, north, 0);
+      north.busyPercent = 100;
+      south.busyPercent = 60;
+      workFor(10_000, north, 0);
+    }
+
+    workFor(50_000, south, 1);
   }
 
   private void workFor(long millis, Machine leader, int elections) {

@@ -158,6 +158,19 @@ class LogSentOnceTest {
     sim.finish();
   }
 
+  @Test
+  void aLeaderThatIsShortOfTimeDoesNotBlameItsCarrier() {
+    leader.setBusyPercent(95);
+    sim.faults().slow(SlowPart.LINK, 45, List.of(leader));
+    trade(1_000);
+    reset();
+
+    trade(3_000);
+
+    assertThat(timesTheLog(leader)).isLessThan(1.1);
+    sim.finish();
+  }
+
   enum Trouble {
     CARRIER_PAUSED,
     CARRIER_KILLED,

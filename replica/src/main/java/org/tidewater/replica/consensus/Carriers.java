@@ -19,6 +19,11 @@ final class Carriers {
   /** Commits do not wait for a spare, so its silence is borne for longer. */
   private static final int SPARE_SILENT_MILLIS = 250;
 
+  // A leader that is this short of time finds every answer late, and can least afford to send more.
+  private static final int ROBBED_PERCENT = 15;
+  private static final int CROWDED_PERCENT = 85;
+  private static final int STRAINED_MILLIS = 150;
+
   /** A spare that keeps up is sent a batch, and answers it, well within these. */
   private static final int LEVEL_MILLIS = 2_500;
 
@@ -70,11 +75,12 @@ final class Carriers {
   /** Changes the way to that follower if it must, and takes back what may be stuck on the old. */
   void review(Progress follower, long nowMillis) {
     Progress carrier = follower.spare && !follower.probing ? able(nowMillis) : null;
+    long sparesTripMillis = follower.quickestMillis + (long) leewayMillis();
     boolean fits =
         carrier != null
             && follower.match > 0
-            && carrier.latelyQuickestMillis() - AS_NEAR_MILLIS <= follower.quickestMillis
-            && carrier.lastTripMillis - SLOW_MILLIS <= follower.quickestMillis;
+            && carrier.latelyQuickestMillis() - AS_NEAR_MILLIS <= sparesTripMillis
+            && carrier.lastTripMillis - SLOW_MILLIS <= sparesTripMillis;
     long sent =
         follower.passage.review(
             carrier != null && fits ? carrier.peer : Vote.NOBODY,
@@ -94,10 +100,17 @@ final class Carriers {
         silentMillis(carrier, SILENT_MILLIS), silentMillis(follower, SPARE_SILENT_MILLIS));
   }
 
-  private static long silentMillis(Progress follower, int patienceMillis) {
+  private int leewayMillis() {
+    return context.clock().stolenPercent() >= ROBBED_PERCENT
+            || context.clock().busyPercent() >= CROWDED_PERCENT
+        ? STRAINED_MILLIS
+        : 0;
+  }
+
+  private long silentMillis(Progress follower, int patienceMillis) {
     return follower.askedMillis == Progress.NEVER
         ? Progress.NEVER
-        : follower.askedMillis + follower.roundTrip.millis() + patienceMillis;
+        : follower.askedMillis + follower.roundTrip.millis() + patienceMillis + leewayMillis();
   }
 
   /** A spare that keeps up, or else the carrier, or nobody. None of them is {@code ruledOut}. */

@@ -43,8 +43,13 @@ final class Successors {
   private static final int CROWDED_PERCENT = 85;
   private static final int ROOMY_PERCENT = 75;
 
-  /** A working ledger goes back to a listed machine only if that has this much more room. */
+  /** A working ledger moves only to a machine with this much more room. */
   private static final int GAIN_PERCENT = 15;
+
+  /** A machine this busy will be crowded once it has a lost site's leaders too. */
+  private static final int LOADED_PERCENT = 50;
+
+  private static final int SMALL_GAIN_PERCENT = 10;
 
   /** A ledger is working if it has logged so many entries within this time. */
   private static final int WORKING_ENTRIES = 16;
@@ -56,6 +61,12 @@ final class Successors {
 
   /** Longer than a spike. The leaders on a full machine leave one by one, until it has room. */
   private static final int SHED_MILLIS = 2_000;
+
+  /** At a network's peak every near machine is crowded now and then, and a move would not pay. */
+  private static final int CROWDED_MILLIS = 10_000;
+
+  /** A follower's worst load is forgotten by a point in this time, so a lull is not room. */
+  private static final int FORGETS_MILLIS = 2_000;
 
   /** Even a spare reports within this time. */
   private static final int LOOK_MILLIS = 1_200;
@@ -84,12 +95,17 @@ final class Successors {
     boolean quickDisk;
     int stolenPercent;
     int busyPercent;
+    double peakBusyPercent;
 
     /** Since when it has kept up in this term, on a sound machine. */
     long steadyMillis = NEVER;
 
     Candidate(int replica) {
       this.replica = replica;
+    }
+
+    int busyPercent(boolean forWork) {
+      return forWork ? (int) peakBusyPercent : busyPercent;
     }
   }
 
@@ -102,6 +118,7 @@ final class Successors {
   private long electedMillis;
   private long staysUntilMillis;
   private long fullSinceMillis = NEVER;
+  private long crowdedSinceMillis = NEVER;
   private long robbedSinceMillis = NEVER;
   private double stagger = 1;
 
@@ -127,8 +144,7 @@ final class Successors {
     soundings.elected(wasInvited, nowMillis);
     electedMillis = nowMillis;
     staysUntilMillis = term == operatorsTerm ? nowMillis + OPERATORS_CHOICE_MILLIS : 0;
-    fullSinceMillis = NEVER;
-    robbedSinceMillis = NEVER;
+    startWaitingAgain();
     markIndex = 0;
     markMillis = Long.MIN_VALUE;
     candidates.forEach(each -> each.steadyMillis = NEVER);
@@ -154,6 +170,8 @@ final class Successors {
             && nowMillis - Math.min(follower.askedMillis, reply.echo().sentMillis())
                 <= FRESH_MILLIS;
     it.steadyMillis = steady ? Math.min(it.steadyMillis, nowMillis) : NEVER;
+    double forgotten = ((double) nowMillis - it.heardMillis) / FORGETS_MILLIS;
+    it.peakBusyPercent = Math.max(reply.busyPercent(), it.peakBusyPercent - forgotten);
     it.heardMillis = nowMillis;
     it.quickDisk = reply.quickDisk();
     it.stolenPercent = reply.stolenPercent();
@@ -183,18 +201,27 @@ final class Successors {
           ? best(withQuickDisks(nowMillis), comparingLong(each -> -each.heardMillis))
           : Vote.NOBODY;
     }
-    boolean working = isPlanned() && nowMillis < workingUntilMillis;
-    int fullPercent = working ? CROWDED_PERCENT : FULL_PERCENT;
-    fullSinceMillis = busyPercent() < fullPercent ? NEVER : Math.min(fullSinceMillis, nowMillis);
-    boolean staysNear = working && context.relays();
-    int shedMillis = (staysNear ? RELAYS_PATIENCE : 1) * SHED_MILLIS;
-    if (hasLasted(fullSinceMillis, shedMillis, nowMillis)) {
-      int roomier = roomier(staysNear, nowMillis);
+    if (isLeftAloneNear(nowMillis) && busyPercent() >= LOADED_PERCENT) {
+      int roomier = roomier(false, SMALL_GAIN_PERCENT, false, nowMillis);
       if (roomier != Vote.NOBODY) {
         return roomier;
       }
-      if (working && hasLasted(fullSinceMillis, shedMillis, nowMillis - LOOK_MILLIS)) {
-        fullSinceMillis = NEVER; // Or all the leaders here would leave at a follower's first lull.
+    }
+    boolean working = isPlanned() && nowMillis < workingUntilMillis;
+    int busy = busyPercent();
+    fullSinceMillis = busy < FULL_PERCENT ? NEVER : Math.min(fullSinceMillis, nowMillis);
+    crowdedSinceMillis =
+        working && busy >= CROWDED_PERCENT ? Math.min(crowdedSinceMillis, nowMillis) : NEVER;
+    boolean staysNear = working && context.relays();
+    if (isTimeToShed(staysNear, nowMillis)) {
+      int roomier = roomier(working, GAIN_PERCENT, staysNear, nowMillis);
+      if (roomier != Vote.NOBODY) {
+        return roomier;
+      }
+      if (working && isTimeToShed(staysNear, nowMillis - LOOK_MILLIS)) {
+        // Or all the leaders here would leave at the same moment, when a follower has room.
+        fullSinceMillis = NEVER;
+        crowdedSinceMillis = NEVER;
       }
     }
     int stolen = context.clock().stolenPercent();
@@ -209,12 +236,30 @@ final class Successors {
         : earlierInTheList(working, nowMillis);
   }
 
-  private int roomier(boolean listedOnly, long nowMillis) {
+  /**
+   * Whether this is a leaf that has just replaced the other listed replica. Its commits cross to
+   * the distant site whichever leads, and a move is cheapest now, while all is stalled and cold.
+   */
+  private boolean isLeftAloneNear(long nowMillis) {
+    return nowMillis < electedMillis + CORRECT_MILLIS
+        && !wasInvited
+        && !context.relays()
+        && isListed(context.self())
+        && candidates.stream().noneMatch(it -> isListed(it.replica) && isFresh(it, nowMillis));
+  }
+
+  private boolean isTimeToShed(boolean patient, long nowMillis) {
+    int patience = patient ? RELAYS_PATIENCE : 1;
+    return hasLasted(fullSinceMillis, patience * SHED_MILLIS, nowMillis)
+        || hasLasted(crowdedSinceMillis, patience * CROWDED_MILLIS, nowMillis);
+  }
+
+  private int roomier(boolean working, int gainPercent, boolean listedOnly, long nowMillis) {
     return best(
         withQuickDisks(nowMillis)
             .filter(each -> !listedOnly || isListed(each.replica))
-            .filter(each -> each.busyPercent < ROOMY_PERCENT)
-            .filter(each -> each.busyPercent + GAIN_PERCENT <= busyPercent())
+            .filter(each -> each.busyPercent(working) < ROOMY_PERCENT)
+            .filter(each -> each.busyPercent(working) + gainPercent <= busyPercent())
             .filter(each -> each.stolenPercent < ROBBED_PERCENT)
             .filter(each -> each.steadyMillis != NEVER),
         comparingInt(each -> each.busyPercent));
@@ -238,7 +283,7 @@ final class Successors {
       boolean corrects = strayed && it.steadyMillis <= electedMillis + CORRECT_MILLIS;
       int waitMillis = corrects ? CORRECT_MILLIS : RETURN_MILLIS;
       if (hasLasted(it.steadyMillis, waitMillis, nowMillis) && isFresh(it, nowMillis)) {
-        if (it.busyPercent < (working ? worthMovingBelowPercent() : CROWDED_PERCENT)) {
+        if (it.busyPercent(working) < (working ? worthMovingBelowPercent() : CROWDED_PERCENT)) {
           return it.replica;
         }
         if (!corrects) {
@@ -260,7 +305,12 @@ final class Successors {
   void tried(int follower) {
     candidates.get(follower).steadyMillis = NEVER;
     soundings.forget();
+    startWaitingAgain();
+  }
+
+  private void startWaitingAgain() {
     fullSinceMillis = NEVER;
+    crowdedSinceMillis = NEVER;
     robbedSinceMillis = NEVER;
   }
 

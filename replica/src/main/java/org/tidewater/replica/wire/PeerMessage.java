@@ -123,7 +123,7 @@ public sealed interface PeerMessage {
   record FromKeeper(KeeperFrame.Kept kept) implements Report {}
 
   /** The last two mean something only once it is {@code STORED}. */
-  record BaseNews(long id, Step step, Position position, byte[] contents) implements Report {
+  record BaseNews(long id, BaseNews.Step step, Position position, byte[] contents) implements Report {
     public enum Step {
       UNDER_WAY,
       /** The keeper has every part, and a majority have had those books. */
@@ -160,7 +160,7 @@ public sealed interface PeerMessage {
   record Doubt(int term) implements Raft {}
 
   /** A leader whose followers all answer late finds out how quick they are with each other. */
-  record Sounding(int term, Step step, long millis) implements Raft {
+  record Sounding(int term, Sounding.Step step, long millis) implements Raft {
     public enum Step {
       /** From the leader to one follower. */
       ASK,
