@@ -89,6 +89,8 @@ was first written down there, from a run on that code or on code shortly before 
 | [Processes and connections](processes-and-connections.md) | Who does a certificate speak for, and how are 2,001 replicas packed? |
 | [Separate machines](separate-machines.md) | What does a process cost, which host, compiler and heap does it get, how do several machines drive one run, and what sets the ceiling? |
 | [Placing for a lost site](placement.md) | Where do replicas and keepers go, so that either near site can be lost? |
+| [A leader sends its log once](log-sent-once.md) | How does a root get past the limit of its link? |
+| [Leaders that stay, and a paced return](steady-leaders.md) | When should a busy ledger change leader, and why is a lost site still slow? |
 | [Three sites, by name](three-sites.md) | What the full network holds on separate machines, and what losing a site costs |
 | [Membership](membership.md) | How do children join, machines move and keys change, with nobody in charge? |
 | [Overlapping the sync](overlapping-the-sync.md) | Which frames may leave before the sync, and how is the collector sized? |

@@ -57,7 +57,7 @@ The measure is the whole machine's, from `/proc/stat`. A process that is held to
 
 | Not built | Why |
 |---|---|
-| Placing for the loss of a site | After a loss nearly every replica in the other near site leads, and `provision` already evens out all replicas' work there. Its estimate is steeper than the table above, and calm leaders are uneven (0 to 9 on a machine), which is worth a run |
+| Placing for the loss of a site ([built since](placement.md)) | After a loss nearly every replica in the other near site leads, and `provision` already evens out all replicas' work there. Its estimate is steeper than the table above, and calm leaders are uneven (0 to 9 on a machine), which is worth a run |
 | Elections that favour the near site | The far replica may have the longer log, and any head start slows the failovers that only it can win |
 | Slower dialling of a site that has been gone for long | It would also slow the healing of a link on which outcomes wait |
 ## After those changes

@@ -16,6 +16,9 @@ It is not known. The run's outcomes were not kept, so we cannot say whether they
 
 Look first at the client's event stream, which had to move to the new leader just then, and at the link from the bank.
 
+On 128 machines at 60,000 a second it [happened again](../steady-leaders.md): 142 parties at two institutions, up to 5 s late. Each had lost its leader and its keeper, and had a new leader within about 0.3 s. Then its client heard no event for 9 to 12 s.
+The next such run, with leaders spread evenly, told nobody late. One run does not show that it is mended.
+
 ## Test
 
 None shows it. `LostSiteTest` cuts off every leader and keeper in the simulator, at seven moments of a handover. All its trades settle within 1.6 s, so the stall may lie in what the simulator lacks: sockets, the event stream or the load.

@@ -14,7 +14,7 @@ import org.tidewater.replica.wire.PeerMessage;
  * Finds a follower that would lead better than this replica. A leader whose disk or link is slow,
  * whose machine is robbed or full, or whose site is distant still sends heartbeats, so nobody would
  * depose it, yet every commit waits for it. Nothing here bears on safety. See
- * journal/three-sites.md.
+ * journal/three-sites.md and journal/steady-leaders.md.
  *
  * <p>A handover stalls every route through the ledger, and its successor's code is cold. So a
  * ledger that is <em>working</em> moves only for a clear and lasting gain. One at rest goes by its
