@@ -35,6 +35,7 @@ The figures are from two runs of `full-spikes` at 60,000 trades a second on 128 
 
 - **A lull is not room.** Near machines hovered around 85% busy, so leaves left at each spike and came back at each lull. A follower now counts as busy as it has lately been at worst, and crowding must last for 10 to 40 s.
 - **Leaves are shared out at once.** The far replica is a spare, so its log is shorter and it seldom wins. South led 587 ledgers five seconds after the cut, and then shed 236 over half a minute, each with a second stall and cold code. Such a leaf now hands over as soon as it has won, which takes 35 to 55 ms more in the simulator. Its trades then wait about 100 ms longer than from an idle south.
+- **A handover stops every entry.** Tags were still logged during one, so a bank with uncovered children refused its vote to the follower that it had invited, and won again itself. One bank did that 13 times in the cut, and stalled for 200 to 340 ms each time.
 - **Fewer wakings.** Bookmarks ride with messages and appends, a spare hears of them five times a second, and a napping leader listens only to its followers and its keeper.
 
 | In the simulator, a second (29 ledgers) | Before | After |

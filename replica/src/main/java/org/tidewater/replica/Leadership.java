@@ -324,7 +324,11 @@ final class Leadership {
         cover.receive(end, time);
       }
       case LinkFrame.Swap swap -> referee.receive(end, replica, swap);
-      case LinkFrame.Swapped answer -> cover.receive(end, answer, nowMillis);
+      case LinkFrame.Swapped answer -> {
+        if (!handover.isUnderWay()) {
+          cover.receive(end, answer, nowMillis);
+        }
+      }
       case LinkFrame.Testify question -> stand.receive(neighbour, replica, question, nowMillis);
       case LinkFrame.Testified(long id, _, _, Testimony page)
           when id == Testimony.Request.CHALLENGE && page != null -> {
@@ -375,7 +379,8 @@ final class Leadership {
     if (ledger.recovery().protection().haltedBy() == Protecting.Cause.GIVEN_UP && isIdle()) {
       guard.acceptLoss();
     }
-    long due = Math.min(cover.step(nextBookmarkMillis, nowMillis), lead(nowMillis));
+    long due = cover.step(nextBookmarkMillis, !handover.isUnderWayAt(nowMillis), nowMillis);
+    due = Math.min(due, lead(nowMillis));
     boolean current =
         guard.isOpen() && !ledger.recovery().awaitsParent() && cover.start().isStarted();
     due = Math.min(due, cover.bookmarks().step(current, isAlone, nextBookmarkMillis, nowMillis));
@@ -442,7 +447,7 @@ final class Leadership {
     if (cover.start().isOnRecord()) {
       raft.assure();
     }
-    if (cover.answersForItself()) {
+    if (cover.answersForItself() && !handover.isUnderWay()) {
       due = Math.min(due, referee.step(nowMillis));
     }
     due = Math.min(due, work.gather(nowMillis));

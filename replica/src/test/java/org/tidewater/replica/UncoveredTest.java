@@ -1,5 +1,6 @@
 package org.tidewater.replica;
 
+import org.tidewater.replica.wire.PeerMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.replica.Rig.CSD;
 import static org.tidewater.replica.Rig.RESERVE;
@@ -55,6 +56,23 @@ class UncoveredTest extends KeptNetwork {
     follower.replica().submit(List.of(Orders.open("lost")), _ -> {});
     rig.runUntil(() -> hasIt(follower.replica().inspect()));
     return follower;
+  }
+
+  /** One more entry, and the leader would refuse its vote to the follower that it has invited. */
+  @ParameterizedTest
+  @FieldSource("ALL")
+  void noTagIsLoggedWhileAnInvitationIsOnItsWay(LedgerName ledger) {
+    uncover();
+    Machine leader = rig.leader(ledger);
+    rig.drop = sent -> sent.is(PeerMessage.Invitation.class);
+    leader.replica().handOver(rig.followers(ledger).getFirst().status().replica());
+    long lastIndex = leader.status().lastIndex();
+
+    rig.run(280);
+    assertThat(leader.status().lastIndex()).isEqualTo(lastIndex);
+
+    rig.run(200);
+    assertThat(leader.status().lastIndex()).isGreaterThan(lastIndex);
   }
 
   @ParameterizedTest

@@ -33,6 +33,7 @@ final class Carriers {
   private final RaftLog log;
   private final List<Progress> followers;
   private final Bulk bulk;
+  private long leewayMillis;
 
   Carriers(RaftContext context, RaftLog log, List<Progress> followers) {
     this.context = context;
@@ -45,6 +46,7 @@ final class Carriers {
   void noteMessages(long count, long nowMillis) {
     if (!context.sharesHost()) {
       bulk.note(count, nowMillis);
+      leewayMillis = bulk.isOn(nowMillis) && isStrained() ? STRAINED_MILLIS : 0;
     }
   }
 
@@ -75,7 +77,7 @@ final class Carriers {
   /** Changes the way to that follower if it must, and takes back what may be stuck on the old. */
   void review(Progress follower, long nowMillis) {
     Progress carrier = follower.spare && !follower.probing ? able(nowMillis) : null;
-    long sparesTripMillis = follower.quickestMillis + (long) leewayMillis();
+    long sparesTripMillis = follower.quickestMillis + leewayMillis;
     boolean fits =
         carrier != null
             && follower.match > 0
@@ -100,17 +102,15 @@ final class Carriers {
         silentMillis(carrier, SILENT_MILLIS), silentMillis(follower, SPARE_SILENT_MILLIS));
   }
 
-  private int leewayMillis() {
+  private boolean isStrained() {
     return context.clock().stolenPercent() >= ROBBED_PERCENT
-            || context.clock().busyPercent() >= CROWDED_PERCENT
-        ? STRAINED_MILLIS
-        : 0;
+        || context.clock().busyPercent() >= CROWDED_PERCENT;
   }
 
   private long silentMillis(Progress follower, int patienceMillis) {
     return follower.askedMillis == Progress.NEVER
         ? Progress.NEVER
-        : follower.askedMillis + follower.roundTrip.millis() + patienceMillis + leewayMillis();
+        : follower.askedMillis + follower.roundTrip.millis() + patienceMillis + leewayMillis;
   }
 
   /** A spare that keeps up, or else the carrier, or nobody. None of them is {@code ruledOut}. */

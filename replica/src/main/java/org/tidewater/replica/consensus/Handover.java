@@ -38,6 +38,11 @@ public final class Handover {
     return successor != Vote.NOBODY;
   }
 
+  /** The same, for a caller that comes before this turn's {@link #step}. */
+  public boolean isUnderWayAt(long nowMillis) {
+    return isUnderWay() && nowMillis < endsMillis;
+  }
+
   /** Begins one unasked if a follower would do better. Returns when it is next due. */
   public long step(long nowMillis) {
     int quicker = raft.successors().choose(nowMillis);

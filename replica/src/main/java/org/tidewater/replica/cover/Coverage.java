@@ -109,8 +109,9 @@ public final class Coverage {
    * Opens the gate, before the leader proposes its work. Returns when more is due.
    *
    * @param beatAfter must not depend on the ledger's local work, which the referee would then see
+   * @param mayLog false during a handover, which one more entry would spoil
    */
-  public long step(LongUnaryOperator beatAfter, long nowMillis) {
+  public long step(LongUnaryOperator beatAfter, boolean mayLog, long nowMillis) {
     if (!start.isKept()) {
       return NEVER;
     }
@@ -125,7 +126,7 @@ public final class Coverage {
       lastLook = lastLook == null ? new LastLook(keeper, protection, member::hasApplied) : lastLook;
       return lastLook.step(nowMillis);
     }
-    long due = turns.step(beatAfter, nowMillis);
+    long due = turns.step(beatAfter, mayLog, nowMillis);
     Feed feed = runs.feedOfCover();
     if (feed != null && protection.isInForce()) {
       feed.name();

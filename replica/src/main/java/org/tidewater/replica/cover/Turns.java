@@ -91,8 +91,8 @@ public final class Turns {
   }
 
   /** Decides what is due, and returns when more will be. */
-  long step(LongUnaryOperator beatAfter, long nowMillis) {
-    if (!log.isPending()) {
+  long step(LongUnaryOperator beatAfter, boolean mayLog, long nowMillis) {
+    if (mayLog && !log.isPending()) {
       boolean beat = nowMillis >= renewalMillis;
       renewalMillis = beat ? beatAfter.applyAsLong(nowMillis + RENEWAL_GAP_MILLIS) : renewalMillis;
       decide(beat, nowMillis);
