@@ -32,7 +32,6 @@ import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Rows;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.HashLock;
-import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -152,7 +151,7 @@ public final class Arrivals {
     }
     row.fill(number, lastClient, request, book, scratch);
     Order.Settle order = (Order.Settle) request.order();
-    row.setRank(order.byName() != null && order.kind() == Kind.TRADE ? Ranks.of(order) : 0);
+    row.setRank(Ranks.of(order));
     days.begin(row, order);
     return row;
   }
