@@ -1,6 +1,5 @@
 package org.tidewater.replica;
 
-import org.tidewater.replica.wire.PeerMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.replica.Rig.CSD;
 import static org.tidewater.replica.Rig.RESERVE;
@@ -21,6 +20,7 @@ import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.answer.KeeperStatus.Obstacle;
 import org.tidewater.replica.answer.KeeperStatus.State;
 import org.tidewater.replica.wire.LinkFrame;
+import org.tidewater.replica.wire.PeerMessage;
 
 /** Machines that go back while the keeper is out never serve without what a client was told. */
 class UncoveredTest extends KeptNetwork {

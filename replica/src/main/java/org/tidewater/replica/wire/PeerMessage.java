@@ -123,7 +123,8 @@ public sealed interface PeerMessage {
   record FromKeeper(KeeperFrame.Kept kept) implements Report {}
 
   /** The last two mean something only once it is {@code STORED}. */
-  record BaseNews(long id, BaseNews.Step step, Position position, byte[] contents) implements Report {
+  record BaseNews(long id, BaseNews.Step step, Position position, byte[] contents)
+      implements Report {
     public enum Step {
       UNDER_WAY,
       /** The keeper has every part, and a majority have had those books. */
