@@ -20,6 +20,7 @@ import org.tidewater.replica.answer.Failure;
 import org.tidewater.replica.answer.KeeperStatus.Obstacle;
 import org.tidewater.replica.answer.KeeperStatus.State;
 import org.tidewater.replica.wire.LinkFrame;
+import org.tidewater.replica.wire.PeerMessage;
 
 /** Machines that go back while the keeper is out never serve without what a client was told. */
 class UncoveredTest extends KeptNetwork {
@@ -55,6 +56,23 @@ class UncoveredTest extends KeptNetwork {
     follower.replica().submit(List.of(Orders.open("lost")), _ -> {});
     rig.runUntil(() -> hasIt(follower.replica().inspect()));
     return follower;
+  }
+
+  /** One more entry, and the leader would refuse its vote to the follower that it has invited. */
+  @ParameterizedTest
+  @FieldSource("ALL")
+  void noTagIsLoggedWhileAnInvitationIsOnItsWay(LedgerName ledger) {
+    uncover();
+    Machine leader = rig.leader(ledger);
+    rig.drop = sent -> sent.is(PeerMessage.Invitation.class);
+    leader.replica().handOver(rig.followers(ledger).getFirst().status().replica());
+    long lastIndex = leader.status().lastIndex();
+
+    rig.run(280);
+    assertThat(leader.status().lastIndex()).isEqualTo(lastIndex);
+
+    rig.run(200);
+    assertThat(leader.status().lastIndex()).isGreaterThan(lastIndex);
   }
 
   @ParameterizedTest

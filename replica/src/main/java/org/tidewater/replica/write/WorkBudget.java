@@ -26,6 +26,9 @@ public final class WorkBudget {
    */
   private static final int MOST_WORK_MILLIS = 300;
 
+  /** Small entries make a host seem slower than it is, so an idle one may have this much. */
+  private static final int MOST_STRETCHED_MILLIS = 600;
+
   private static final int SMOOTHING = 16;
 
   private static final int LEAST_INPUTS = 1_000;
@@ -59,12 +62,20 @@ public final class WorkBudget {
   /** Times {@link #SMOOTHING}. */
   private long confirmingMillis;
 
+  private long stretchedMillis;
+  private boolean hasHeldBack;
+  private long sampledMillis;
   private long sampleMillis;
   private long sampleInputs;
 
   /** {@code wake} brings its leader a turn. */
   public Share newShare(Runnable wake) {
     return new Share(wake);
+  }
+
+  /** Counts the host's work outside its turns. */
+  public void worked(long millis) {
+    sampleMillis += millis;
   }
 
   /**
@@ -78,8 +89,16 @@ public final class WorkBudget {
   /** Lets in the batches that there is now room for. */
   public void endTurn(long workedMillis, long nowMillis) {
     sampleMillis += workedMillis;
+    hasHeldBack |= behind > 0 || !line.isEmpty();
     if (sampleMillis >= WORK_MILLIS) {
       inputs = Math.max(LEAST_INPUTS, (3 * inputs + sampleInputs * WORK_MILLIS / sampleMillis) / 4);
+      // Work that waits while the host is idle for a quarter of its time waits only for this
+      // budget.
+      boolean isTooSmall = hasHeldBack && 3 * (nowMillis - sampledMillis) > 4 * sampleMillis;
+      long nextMillis = isTooSmall ? 3 * budgetMillis() / 2 : 7 * stretchedMillis / 8;
+      stretchedMillis = Math.min(nextMillis, MOST_STRETCHED_MILLIS);
+      hasHeldBack = false;
+      sampledMillis = nowMillis;
       sampleMillis = 0;
       sampleInputs = 0;
     }
@@ -133,7 +152,11 @@ public final class WorkBudget {
   }
 
   private long mostInputs() {
-    return inputs * Math.max(WORK_MILLIS, confirmingMillis / SMOOTHING) / WORK_MILLIS;
+    return inputs * budgetMillis() / WORK_MILLIS;
+  }
+
+  private long budgetMillis() {
+    return Math.max(Math.max(WORK_MILLIS, stretchedMillis), confirmingMillis / SMOOTHING);
   }
 
   /** One leader's part. */
