@@ -31,6 +31,7 @@ import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.Failure;
 import org.tidewater.server.translate.Conditions;
+import org.tidewater.server.translate.CorporateViews;
 import org.tidewater.server.translate.InstructionViews;
 import org.tidewater.server.translate.Refusals;
 
@@ -130,12 +131,14 @@ public record Caller(
    * its work for other desks.
    */
   public InstructionState view(ClientId owner, Instruction instruction, Consistency consistency) {
+    LedgerReader books = replica().inspect();
     return InstructionViews.state(
         owner,
         instruction,
         replica().agreedMillis(),
         consistency,
-        mayFollow(owner, replica().inspect()));
+        mayFollow(owner, books),
+        CorporateViews.claimDue(books.corporateActions(), owner, instruction));
   }
 
   public void require(Rights needed, @Nullable String field) {
