@@ -171,8 +171,9 @@ public final class Confirmation {
   private void compareWhatIsApplied() {
     for (int from = 0; from < peers.size(); from++) {
       // A difference may reset the peers.
-      while (peers.get(from).ahead.peek() instanceof PeerMessage.Check check
-          && (hasApplied(check.applied().index()) || !log.awaitsSlice())) {
+      while (!peers.get(from).ahead.isEmpty()
+          && (hasApplied(peers.get(from).ahead.element().applied().index())
+              || !log.awaitsSlice())) {
         compare(from, peers.get(from).ahead.remove());
       }
     }
