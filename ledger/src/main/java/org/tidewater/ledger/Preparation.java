@@ -64,8 +64,11 @@ public final class Preparation {
 
   /** Tells the parts what they are about to be asked, just before a request is served. */
   static void announce(Command.Request request, Parts parts) {
-    if (Access.unsigned(request) instanceof Command.Instruct instruct
-        && instruct.logged().foresight() instanceof Foresight ahead) {
+    if (!(Access.unsigned(request) instanceof Command.Instruct instruct)) {
+      return;
+    }
+    Foresight ahead = instruct.logged().foresight();
+    if (ahead != null) {
       parts.archive.expect(ahead);
       if (ahead.guess() != null
           && instruct.order() instanceof Order.Settle order

@@ -83,9 +83,9 @@ final class ReadAhead {
     if (reading != null && reading.entry.index() == entry.index()) {
       readings.remove();
     }
-    if (reading != null
-        && reading.entry.body() == entry.body()
-        && reading.awaited() instanceof EntryBody.Decoded decoded) {
+    EntryBody.Decoded decoded =
+        reading != null && reading.entry.body() == entry.body() ? reading.awaited() : null;
+    if (decoded != null) {
       decoded.applyTo(ledger, listener);
     } else {
       EntryBody.apply(entry.body(), ledger, listener);
