@@ -50,6 +50,17 @@ The full network ran its stairs once before these changes and [the others](match
 
 **That is less than the replay promised, and far from the aim of 2.5.** The two runs had different machines, and the second also sent the log once and had wider inlining. Applying is still 80 to 88% of each loop, and its profile has the replay's shape, at twice the time. The thread for postings took an eighth as long as the loop, and the one that decodes a sixteenth.
 
+## On real processes
+
+`root-load` offered 50,000 a second, with all seven processes and the mocks on four cores of a busy machine. Those cores were full, so a loop's turns were half empty, and this shows no limit. Each is one run.
+
+| A loop's µs a trade | Settled a second | Cash root's leader | Its followers | Depository's leader | Its followers |
+|---|---|---|---|---|---|
+| With only the batches and the new rows | 34,700 | 7.9 | 5.3; 5.6 | 8.0 | 5.2; 5.7 |
+| `2cfa29c8a`, which also sends the log once | 27,500 | 4.7 | 3.6; 4.7 | 5.3 | 3.0; 3.5 |
+
+Fewer settled, and each whole process took more, so the threads cost cores where none is spare. Wider inlining may also have kept the compilers busy.
+
 ## What lost
 
 | Idea | Result |
