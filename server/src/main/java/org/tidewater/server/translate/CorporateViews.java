@@ -234,12 +234,12 @@ public final class CorporateViews {
   /** The figure of a payment or a correction, with its decimals. Null for any other request. */
   static @Nullable String detail(Command word, ActionReader actions) {
     return switch (word) {
-      case Pay(var id, long total) when actions.find(id) instanceof ActionView action -> {
-        Asset currency = action.terms().currency();
+      case Pay(var id, long total) when actions.find(id) != null -> {
+        Asset currency = requireNonNull(actions.find(id)).terms().currency();
         yield Decimals.format(currency, total) + " " + currency.code();
       }
-      case Correct change when actions.find(change.id()) instanceof ActionView action -> {
-        Asset security = action.terms().security();
+      case Correct change when actions.find(change.id()) != null -> {
+        Asset security = requireNonNull(actions.find(change.id())).terms().security();
         yield "%s held %s %s"
             .formatted(
                 change.account(),
