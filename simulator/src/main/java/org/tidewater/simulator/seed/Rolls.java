@@ -65,11 +65,18 @@ final class Rolls {
     }
     look();
     simulation.runFor(3 * SPAN_MILLIS);
-    simulation.heal();
+    heal();
     simulation.runUntil(
         "every switch is over", () -> cluster.machines().stream().allMatch(this::isSettled));
-    simulation.heal();
+    heal();
     over = true;
+  }
+
+  /** A ledger that has restarted may wait for a parent that has only just switched. */
+  private void heal() {
+    simulation.faults().healAll();
+    simulation.oracle().awaitRecovery(0);
+    simulation.heal();
   }
 
   private boolean isSettled(SimulatedMachine machine) {
