@@ -80,15 +80,22 @@ def cut_offs_are_true(evidence: Evidence) -> Cases:
 
 
 def work_crosses_each_record_time(evidence: Evidence) -> Cases:
-    """Some trades and moves in each security fell just before its record time, and some after it"""
+    """Trades and moves fell just before each record time and after it, and just after at least one"""
+    close = []
     for action in _actions(evidence):
-        seen = {
-            (each.path, _counts(each, action))
+        work = [
+            each
             for each in _settled(evidence)
             if action.terms["isin"] in (each.request.get("isin"), each.request.get("asset"))
             and _moment(each) > action.record - _LONGEST_ATTEMPT
-        }
+        ]
+        seen = {(each.path, _counts(each, action)) for each in work}
         yield None if len(seen) == 4 else f"{action.id} saw only {seen}"
+        # A ledger that loses every disk may stop all trades around the others.
+        soon = [each for each in work if _moment(each) < action.record + _LONGEST_ATTEMPT]
+        close.append(len({(each.path, _counts(each, action)) for each in soon}) == 4)
+    if close:
+        yield None if any(close) else "no record time had both trades and moves just after it"
 
 
 def entitlements_match_the_replay(evidence: Evidence) -> Cases:

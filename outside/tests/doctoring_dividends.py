@@ -69,6 +69,13 @@ def no_trade_came_after_the_record_time(evidence: Evidence) -> None:
         call.reply["timeline"]["cutoff_at"] = to_rfc3339(call.sent - 3600)
 
 
+def no_trade_came_soon_after_a_record_time(evidence: Evidence) -> None:
+    records = [from_rfc3339(call.body["record_date"]) for call in evidence.calls if call.purpose == "announce"]
+    for call in _cut_offs(evidence):
+        if from_rfc3339(call.reply["timeline"]["cutoff_at"]) > min(records):
+            call.reply["timeline"]["cutoff_at"] = to_rfc3339(max(records) + 60)
+
+
 DOCTORS: list[tuple[Check, Callable[[Evidence], None]]] = [
     (entitlements.entitlements_match_the_replay, a_position_is_one_share_more),
     (entitlements.entitlements_match_the_replay, a_page_is_missing),
@@ -79,4 +86,5 @@ DOCTORS: list[tuple[Check, Callable[[Evidence], None]]] = [
     (entitlements.the_agent_pays_what_holders_get, vouchers_are_left_unsold),
     (entitlements.cut_offs_are_true, one_party_is_told_another_cut_off),
     (entitlements.work_crosses_each_record_time, no_trade_came_after_the_record_time),
+    (entitlements.work_crosses_each_record_time, no_trade_came_soon_after_a_record_time),
 ]

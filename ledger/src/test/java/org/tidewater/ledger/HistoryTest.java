@@ -93,7 +93,7 @@ class HistoryTest {
       told.computeIfAbsent(client, _ -> new ArrayList<>()).add(instruct(client, issue(MAIN, 1)));
     }
     assertThat(shelf.reads).isLessThan(count / 1_000);
-    assertThat(ledger.snapshot().stream().mapToInt(chunk -> chunk.length).sum()).isLessThan(9_000);
+    assertThat(ledger.snapshot().stream().mapToInt(chunk -> chunk.length).sum()).isLessThan(8_192);
 
     for (Ledger books :
         List.of(ledger, Ledger.restore(config, ledger.snapshot(), shelf, Salt.NONE))) {

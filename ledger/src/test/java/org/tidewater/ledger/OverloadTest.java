@@ -48,6 +48,9 @@ class OverloadTest {
     assertThat(model.settledASecond(6_000, 16_000)).isGreaterThan(CAPACITY * 9 / 10);
     assertThat(model.net.health("C").attempts().lapsed()).isZero();
     assertThat(model.slowestClaimMillis(10_000)).isLessThan(2_500);
+    if (bottleneck != Bottleneck.LONG_TURNS) {
+      assertThat(share(model, "i5")).isGreaterThan(share(model, "i0"));
+    }
     assertThat(share(model, "i3", "i4", "i5")).isGreaterThan(share(model, "i0"));
     for (String light : List.of("i1", "i2", "i3", "i4", "i5")) {
       assertThat(share(model, light)).isGreaterThan(0.8 * share(model, "i0"));
@@ -56,6 +59,15 @@ class OverloadTest {
     assertThat(model.openInstructions())
         .as("both sides of eight seconds' work, with those that wait in line")
         .isLessThan(16 * CAPACITY);
+  }
+
+  @Test
+  @ExpectedToFail(value = "overload-waits-longer", withExceptions = AssertionError.class)
+  void andFavoursTheLightestSellerWhereTurnsAreLong() {
+    LoadModel model = model(Bottleneck.LONG_TURNS);
+    model.offer(3 * CAPACITY, 16_000);
+
+    assertThat(share(model, "i5")).isGreaterThan(share(model, "i0"));
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.replica.answer.Answer;
@@ -69,6 +70,22 @@ class FloodTest {
     assertThat(network.submit(seller, early)).isEqualTo(Rig.failed(Failure.OVERLOADED));
     network.run(10_000);
     Command.Request late = Orders.sale(network, "late");
+
+    assertThat(Rig.valueOf(network.submit(seller, early, late)))
+        .hasExactlyElementsOfTypes(Result.Refused.class, Result.Accepted.class);
+  }
+
+  @Test
+  @ExpectedToFail(value = "overload-waits-longer", withExceptions = AssertionError.class)
+  void andSoIsANewOneWithAsLittleTime() {
+    Rig network = Orders.funded(Rig.network(1));
+    Command.Request early = Orders.sale(network, "early");
+    Command.Request late = Orders.sale(network, "late");
+    network.run(40_000);
+    Machine seller = network.leader(Rig.SELLER);
+    seller.replica().submit(Collections.nCopies(20_000, Orders.open("main")), _ -> {});
+    var _ = network.submit(seller, early);
+    network.run(10_000);
 
     assertThat(Rig.valueOf(network.submit(seller, early, late)))
         .hasExactlyElementsOfTypes(Result.Refused.class, Result.Accepted.class);

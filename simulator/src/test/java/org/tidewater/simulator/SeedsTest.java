@@ -64,6 +64,11 @@ class SeedsTest {
   }
 
   @Test
+  void aRebuiltBankAgreesWithItsParent() {
+    new LostBooks(new Dice(162)).run();
+  }
+
+  @Test
   void theCashRootAndABankThatAreRebuiltTogetherLeaveNoDebitInSuspense() {
     new LostBooks(new Dice(329)).run();
   }

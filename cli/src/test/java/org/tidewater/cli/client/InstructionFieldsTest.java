@@ -212,7 +212,7 @@ class InstructionFieldsTest {
     for (InstructionField field : given(PLAIN)) {
       if (field != InstructionField.SIDE) {
         assertThat(console("index.html")).contains("name=\"" + field.title() + "\"");
-        assertThat(console("instruct.js") + console("reallocation.js"))
+        assertThat(console(field == InstructionField.REALLOCATION ? "reallocation.js" : "instruct.js"))
             .containsPattern("('|typed\\.)" + field.title() + "\\b");
       }
     }
