@@ -2,7 +2,7 @@
 
 [Epochs](epochs.md), the new rules for cards and for reopening, and link level 3 changed many older checks. A check may be replaced only by one as strict, or deleted only if its rule is gone.
 
-These verdicts are a model's reading of the diffs from `6aef3980` to `efbfb646`, and from `209e52e2` to `fa25cf80`. A second model read from there to `71504c66`. Neither wrote any of those changes. They ran only what is [listed below](#what-was-run). "Scripts" are tests on real processes that are kept outside this repository.
+These verdicts are a model's reading of the diffs from `6aef3980` to `efbfb646`, and from `209e52e2` to `fa25cf80`. A second model read from there to `71504c66`. Neither wrote any of those changes. They ran only what is [listed below](#what-was-run). "Scripts" are tests on real processes that are kept outside this repository. The changes since `eecf645c` have [a section of their own](#the-smaller-core).
 
 ## Weaker
 
@@ -126,3 +126,55 @@ Up to `fa25cf80`, the known issues gained no row in place of a fix. Each reworde
 | The test classes of `3f4b1993` against the logs of one whole `.ci/run` | All 422 ran. The three `WriteSamples` are tools, and did not |
 
 Every other verdict is from reading alone. No other replaced script was seen to fail on its old bug. The changes to the outside check's main stage were only read, and their author had not run them. Nothing was run for the diffs from `209e52e2` on.
+
+## The smaller core
+
+A third model read the diff from `eecf645c` to `2754d6d7`, which also brought parts, dividends and reallocation. It wrote none of those changes. No test class was deleted, and `trade-budget.txt` did not change.
+
+### Weaker, and put back
+
+| Check | What it let through | Now |
+|---|---|---|
+| `OverloadTest.threeTimesTheCapacitySettlesAtCapacity` | It failed where turns are long. So in all three cases the lightest seller no longer had to settle a larger share than the heaviest. New bounds covered the other sellers | Both are demanded. Long turns give 25% against 28%, and are [an expected failure](bugs/overload-waits-longer.md) |
+| `FloodTest`'s last retry | The new sale that must be taken got a later deadline. One with 3.25 s left used to be taken, and is now refused | The old case is an expected failure, beside the new one |
+| `HistoryTest`'s snapshot | Its limit rose from 8,192 bytes to 9,000 when it reached 8,220 | 8,192 again. It is now 7,901 |
+| `SeedsTest.aRebuiltBankAgreesWithItsParent` | Seed 162 was deleted when its bug was mended, and two scripted cases took its place | It is back, and passes. Its draws may no longer reach that bug |
+| `InstructionFieldsTest`'s form | A field could be missing from the form's script if the reallocation's had it | Only `reallocation` is sought there |
+| The outside check's `work_crosses_each_record_time` | It is new, and was loosened when a wiped depository left no trade near one record time. Work after a record time then counted however late it came, even after the payout | At least one record time must have trades and moves within 14 s on both sides. Each should, so move the wipe |
+
+### The product guards less
+
+| Guard | What it lets through | Remedy |
+|---|---|---|
+| A rebuild's test that a payer can pay | It was dropped for vouchers. Two children that invented a transfer gave one of them 1,000,000 vouchers, though no action had been announced. The same lie in shares gave nothing | Open |
+| Rule 12, and the comparison that ends a rebuild | They leave vouchers out. Rule 12 does so for good on a link that has once been restarted, so a later difference there raises no alarm | Leave them out only until the proceeds have been credited again |
+| Checksums of postings | Those that wait for [their thread](threads-under-one-log.md) have none, for up to 32 entries and four batches. They used to have none only within a command | Damage there reaches one replica's page. A quiet ledger's last few can wait for long, so write them when it falls idle |
+| Privacy of an institution's own work | [Whether a leader is working](steady-leaders.md) goes by all its entries, moves among them. That decides when it hands over, which its parent sees | Count only entries with a parent's messages |
+
+### The check sees less
+
+| Check | What it lets through | Remedy |
+|---|---|---|
+| `RebuildFixture`'s liars | Their pages are worded at level 2, so nothing that a liar says is [booked in step](rebuilding-in-step.md). Nor does any test lie about how far a page is complete | Run `RebuildLiarsTest` at both levels |
+| `JournalJudge`, in the stages with dividends | While a parent owes vouchers, no asset of that child is reconciled with it | Leave out only the vouchers |
+| The simulator | It writes no posting behind a loop, and still draws no `busyPercent`. So no seed has a crash with postings queued, or a leader that moves for load. The ledger's twins write late, but on one thread | Draw both |
+| `ApiRig` and the replica's `Machine` | All their tests now have a spare core, which most processes lack. Live tests and half of the simulator's hosts run without | Run some both ways |
+| `OverloadByNameTest` | Its bounds did not rise with the gain, so all of that could be lost unseen | Raise them |
+
+### As strict, or stricter
+
+| Check | Verdict | Why |
+|---|---|---|
+| `ConsoleViewsTest`'s overdue trades | As strict | The test was wrong. The manual says that a fresh look-up of a trade whose cash is booked says `settled`. Each branch now also forbids the other's words, and the test still ends only on an undecided lock |
+| `ShortTrades` and `Dividends` wait for recovery | As strict | Seeds 5092 and 5121 failed on an alarm within 130 ms of the healing. These new stages now wait as `SeedRun` and `LateCopies` always have, for 1.5 s once the groups are whole |
+| `LoadModel` | As strict | It feeds the rule a host's wait, as the product does. No load, seed or capacity changed, and every case of the overload tests is still there |
+| `bench`'s audit with `--no-ids` | As strict | The check was wrong, since such a seller may settle with another trade's buyer on equal terms. Those are counted together, and each balance follows its own side's answers. Other pairings are judged as before |
+| `RebuildSweepsTest`, and `RebuildTest`'s heap | As strict | They measure the largest entry, and an institution. The ratio is the same, hubs and roots have a test that passes, and what is open is expected to fail |
+| `RebuildJudge`, `NightShift` and `LostBooks` with dividends | As strict | The excuses apply only in the new stages, where `DividendJudge` takes those assets. Suspense must be empty at the end |
+| `DurabilityJudge`, `Omnibuses`, `TestNetwork`, `EditionsTest`, `OldBooksRefusalsTest` | Stricter | New demands, and one expected failure now passes |
+| `DuesTest`, `PaceTest` | As strict | Each follows a constant that moved, and demands the same of it |
+| `MachinePlacementTest`'s keepers | The rule is gone | A busy leaf's keeper [may now be distant](placement.md#where-keepers-go), which costs its trades 60 ms. All else is still demanded |
+| `ListedLeadersTest`'s wait, and `LogSentOnceTest`'s ratios | New | The first follows its rule. The second still tells one copy from two |
+| `ByNameTest`, `UnprovedReadsTest`, `OpenApiTypesTest`, fixtures, and two planted bugs | As strict | Only new arguments, words and context |
+
+Each test that was put back was run once, and so was the lie about vouchers. Every other verdict is from reading.
