@@ -159,7 +159,7 @@ A third model read the diff from `eecf645c` to `2754d6d7`, which also brought pa
 | `JournalJudge`, in the stages with dividends | While a parent owes vouchers, no asset of that child is reconciled with it | Leave out only the vouchers |
 | The simulator | It writes no posting behind a loop, and still draws no `busyPercent`. So no seed has a crash with postings queued, or a leader that moves for load. The ledger's twins write late, but on one thread | Draw both |
 | `ApiRig` and the replica's `Machine` | All their tests now have a spare core, which most processes lack. Live tests and half of the simulator's hosts run without | Run some both ways |
-| `OverloadByNameTest` | Its bounds did not rise with the gain, so all of that could be lost unseen | Raise them |
+| `OverloadTest`, floods by name | Their bounds are still 60 and 75% of capacity, so all of the gain could be lost unseen | Raise them |
 
 ### As strict, or stricter
 
