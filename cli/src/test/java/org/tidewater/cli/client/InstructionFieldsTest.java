@@ -212,7 +212,8 @@ class InstructionFieldsTest {
     for (InstructionField field : given(PLAIN)) {
       if (field != InstructionField.SIDE) {
         assertThat(console("index.html")).contains("name=\"" + field.title() + "\"");
-        assertThat(console(field == InstructionField.REALLOCATION ? "reallocation.js" : "instruct.js"))
+        assertThat(
+                console(field == InstructionField.REALLOCATION ? "reallocation.js" : "instruct.js"))
             .containsPattern("('|typed\\.)" + field.title() + "\\b");
       }
     }
