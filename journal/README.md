@@ -65,6 +65,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [One budget of work](one-budget-of-work.md) | Why did an auction cause elections, and what bounds a host's turn? |
 | [Long pauses and fair lines](long-pauses-and-fair-lines.md) | Why did a host's budget not save the auction? |
 | [One rule for a 429](one-rule-for-a-429.md) | When is a side refused, and why did an overload feed itself? |
+| [One line, one window and one rule](one-controller.md) | Can one controller start and refuse every side, and why did an overload by name waste a third? |
 | [Last retries](last-retries.md) | Which accepted trades expire in an overload? |
 | [Pacing trades that need notes](pacing-notes.md) | How are trades with no common id admitted under load? |
 | [Room for allegements](room-for-allegements.md) | How can full tables of offers always drain? |
@@ -90,6 +91,8 @@ was first written down there, from a run on that code or on code shortly before 
 | [Processes and connections](processes-and-connections.md) | Who does a certificate speak for, and how are 2,001 replicas packed? |
 | [Separate machines](separate-machines.md) | What does a process cost, which host, compiler and heap does it get, how do several machines drive one run, and what sets the ceiling? |
 | [Placing for a lost site](placement.md) | Where do replicas and keepers go, so that either near site can be lost? |
+| [A leader sends its log once](log-sent-once.md) | How does a root get past the limit of its link? |
+| [Leaders that stay, and a paced return](steady-leaders.md) | When should a busy ledger change leader, and why is a lost site still slow? |
 | [Three sites, by name](three-sites.md) | What the full network holds on separate machines, and what losing a site costs |
 | [Membership](membership.md) | How do children join, machines move and keys change, with nobody in charge? |
 | [Overlapping the sync](overlapping-the-sync.md) | Which frames may leave before the sync, and how is the collector sized? |
@@ -148,6 +151,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [First settlement](first-settlement.md) | Which commit is the baseline, and what did it do? |
 | [The client's path](client-path.md) | What does an instruction cost outside the ledger, and would a compact protocol pay? |
 | [The busiest loops](busy-loops.md) | What fills a root's loop and a dealer's, and would shorter or shared messages pay? |
+| [The largest institution's loop](institutions-loop.md) | What can leave a busy institution's loop, and what does moving it gain? |
 | [Cheaper roots](flat-roots.md) | What does a trade cost a root, and why is its loop never full? |
 | [A match in one row](match-in-one-row.md) | What is the least that a root must touch for a trade, and how near is it? |
 | [Threads under one log](threads-under-one-log.md) | How should a root use its other cores: threads, or lanes? |

@@ -1,12 +1,17 @@
 package org.tidewater.server.translate;
 
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
@@ -17,9 +22,17 @@ import org.tidewater.api.text.AssetCodes;
 import org.tidewater.api.text.Decimals;
 import org.tidewater.api.text.Times;
 import org.tidewater.ledger.command.ByName;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CorporateAction.Announce;
+import org.tidewater.ledger.command.CorporateAction.Correct;
+import org.tidewater.ledger.command.CorporateAction.Pay;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.corporate.ActionReader;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.ledger.view.ActionView;
@@ -216,6 +229,54 @@ public final class CorporateViews {
         Decimals.format(terms.security(), claim.quantity()),
         Decimals.format(terms.currency(), claim.amount()),
         claim.owes());
+  }
+
+  /** The figure of a payment or a correction, with its decimals. Null for any other request. */
+  static @Nullable String detail(Command word, ActionReader actions) {
+    return switch (word) {
+      case Pay(var id, long total) when actions.find(id) != null -> {
+        Asset currency = requireNonNull(actions.find(id)).terms().currency();
+        yield Decimals.format(currency, total) + " " + currency.code();
+      }
+      case Correct change when actions.find(change.id()) != null -> {
+        Asset security = requireNonNull(actions.find(change.id())).terms().security();
+        yield "%s held %s %s"
+            .formatted(
+                change.account(),
+                Decimals.format(security, change.position().units()),
+                security.code());
+      }
+      default -> null;
+    };
+  }
+
+  /** Null if this instruction neither owes nor is owed. */
+  public static @Nullable List<CorporateAction.ClaimDue> claimDue(
+      ActionReader actions, ClientId client, Instruction instruction) {
+    Split securities =
+        instruction.order() instanceof Order.Settle order ? order.securities() : null;
+    List<ActionView.MarketClaim> claims =
+        securities == null
+            ? List.of()
+            : actions.claimsOf(securities.asset(), client, instruction.reference());
+    if (claims.isEmpty()) {
+      return null;
+    }
+    Map<ActionId, Asset> currencies = new HashMap<>();
+    List<CorporateAction.ClaimDue> due = new ArrayList<>();
+    for (ActionView.MarketClaim claim : claims) {
+      Asset currency =
+          currencies.computeIfAbsent(
+              claim.action(), id -> requireNonNull(actions.find(id)).terms().currency());
+      due.add(
+          new CorporateAction.ClaimDue(
+              claim.action().toString(),
+              claim.account().value(),
+              currency.code(),
+              Decimals.format(currency, claim.amount()),
+              claim.owes()));
+    }
+    return due;
   }
 
   private static CorporateAction.Status status(ActionView.Status status) {

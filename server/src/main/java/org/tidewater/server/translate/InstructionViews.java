@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.CorporateAction;
 import org.tidewater.api.json.Description;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
@@ -82,6 +83,16 @@ public final class InstructionViews {
       long nowMillis,
       @Nullable Consistency consistency,
       boolean numbered) {
+    return state(client, instruction, nowMillis, consistency, numbered, null);
+  }
+
+  public static InstructionState state(
+      ClientId client,
+      Instruction instruction,
+      long nowMillis,
+      @Nullable Consistency consistency,
+      boolean numbered,
+      @Nullable List<CorporateAction.ClaimDue> claimDue) {
     String reference = instruction.reference().value();
     Order order = instruction.order();
     Standing standing = instruction.standing();
@@ -120,7 +131,8 @@ public final class InstructionViews {
             ? Description.ofLine(settle.remarks().description())
             : null,
         order instanceof Order.Settle settle ? pool(reference, settle) : null,
-        PartViews.of(instruction));
+        PartViews.of(instruction),
+        claimDue);
   }
 
   private static @Nullable Pool pool(String reference, Order.Settle order) {
