@@ -395,13 +395,13 @@ public final class CorporateActions implements RecordDates {
     if (context.loss().epoch() == 0 || context.config().isFund()) {
       return false;
     }
-    boolean isOmnibus = account != null && account.isOmnibus();
+    LedgerName child = account != null && account.isOmnibus() ? account.child() : null;
     return register.open().stream()
         .anyMatch(one ->
             one.isRedone
                 && assets.test(Vouchers.of(one.terms().currency()))
-                && (account != null && isOmnibus
-                    ? context.config().role() != Role.INSTITUTION && !one.hasPaid(account.child())
+                && (child != null
+                    ? context.config().role() != Role.INSTITUTION && !one.hasPaid(child)
                     : !payout.hasProceeds(one)
                         && (account == null || account.contains(till.incomePath()))));
   }

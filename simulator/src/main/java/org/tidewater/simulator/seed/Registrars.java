@@ -48,6 +48,7 @@ final class Registrars {
   static final LedgerName PAYER = new LedgerName("paying-ledger");
 
   private static final long FUNDING = 1_000_000_000_000L;
+  private static final int MISTYPED_PERCENT = 50;
   private static final int LOOK_MILLIS = 500;
   private static final int PATIENCE_MILLIS = 20_000;
   private static final int LIMIT_MILLIS = 240_000;
@@ -273,7 +274,8 @@ final class Registrars {
         && !hasLostNeighbour(ledger)) {
       throw Promise.PROCEEDS.broken(ledger + " heard in time and lost nothing, but has " + view);
     }
-    Map<AccountPath, Long> replayed = judge.positions(ledger, terms, trail.papers()).getFirst();
+    List<Map<AccountPath, Long>> replays = judge.positions(ledger, terms, trail.papers());
+    Map<AccountPath, Long> replayed = replays.getFirst();
     Map<AccountPath, Long> chosen = choose(ledger, terms, replayed);
     if (!chosen.equals(replayed)) {
       judge.rule(ledger, terms.id(), chosen);
@@ -285,9 +287,22 @@ final class Registrars {
           operate(
               ledger,
               new CorporateAction.Correct(terms.id(), account, new Amount(units), Revision.ANY)));
+    } else if (replays.size() == 1 && !ledger.equals(depository) && dice.percent(MISTYPED_PERCENT)) {
+      mistype(ledger, terms.id(), replayed);
     }
     simulation.faults().count(FaultKind.PAYOUT_HELD);
     operate(ledger, new CorporateAction.Confirm(terms.id(), Revision.ANY));
+  }
+
+  /** Positions that do not add up must not be paid by. The next review puts them right. */
+  private void mistype(LedgerName ledger, ActionId id, Map<AccountPath, Long> right) {
+    List<AccountPath> own = right.keySet().stream().filter(one -> !one.isOmnibus()).toList();
+    if (!own.isEmpty()) {
+      AccountPath account = dice.pick(own);
+      Amount wrong = new Amount(requireNonNull(right.get(account)) + 1);
+      judge.rule(ledger, id, right);
+      operate(ledger, new CorporateAction.Correct(id, account, wrong, Revision.ANY));
+    }
   }
 
   /** A parent that went back may have sent settlements again ahead of an announcement. */
