@@ -17,7 +17,15 @@ class ActionTermsTest {
 
   private static ActionTerms atRate(long numerator, long denominator) {
     return new ActionTerms(
-        ActionId.of("DIV-1"), ActionTerms.Type.COUPON, SHARE, EURO, numerator, denominator, 5, 6, 7);
+        ActionId.of("DIV-1"),
+        ActionTerms.Type.COUPON,
+        SHARE,
+        EURO,
+        numerator,
+        denominator,
+        5,
+        6,
+        7);
   }
 
   @Property

@@ -287,7 +287,9 @@ final class Registrars {
           operate(
               ledger,
               new CorporateAction.Correct(terms.id(), account, new Amount(units), Revision.ANY)));
-    } else if (replays.size() == 1 && !ledger.equals(depository) && dice.percent(MISTYPED_PERCENT)) {
+    } else if (replays.size() == 1
+        && !ledger.equals(depository)
+        && dice.percent(MISTYPED_PERCENT)) {
       mistype(ledger, terms.id(), replayed);
     }
     simulation.faults().count(FaultKind.PAYOUT_HELD);
