@@ -109,7 +109,8 @@ public final class PartyLookahead implements RecordLookahead.Owners {
       screened.add(ahead.referenceKey());
       screened.add(ahead.hashKey());
     }
-    if (ahead != null && ahead.guess() instanceof Foresight.Guess guess) {
+    Foresight.Guess guess = ahead == null ? null : ahead.guess();
+    if (guess != null) {
       ids.add(matching.digestOfId(guess.pair(), guess.terms().commonId()));
     }
     Split gives = order.gives();
