@@ -155,7 +155,7 @@ A third model read the diff from `eecf645c` to `2754d6d7`, which also brought pa
 
 | Check | What it lets through | Remedy |
 |---|---|---|
-| `RebuildFixture`'s liars | Their pages are worded at level 2, so nothing that a liar says is [booked in step](rebuilding-in-step.md). Nor does any test lie about how far a page is complete | Run `RebuildLiarsTest` at both levels |
+| `RebuildFixture`'s liars | Their pages were all worded at level 2, so nothing that a liar said was [booked in step](rebuilding-in-step.md). `RebuildLiarsTest` now runs at both levels, but each liar has only one page | Lie in a later page, and about how far a page is complete |
 | `JournalJudge`, in the stages with dividends | While a parent owes vouchers, no asset of that child is reconciled with it | Leave out only the vouchers |
 | The simulator | It writes no posting behind a loop, and still draws no `busyPercent`. So no seed has a crash with postings queued, or a leader that moves for load. The ledger's twins write late, but on one thread | Draw both |
 | `ApiRig` and the replica's `Machine` | All their tests now have a spare core, which most processes lack. Live tests and half of the simulator's hosts run without | Run some both ways |

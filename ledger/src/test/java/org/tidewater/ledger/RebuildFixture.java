@@ -53,6 +53,9 @@ abstract class RebuildFixture {
   /** Otherwise a parent that lies leaves out the totals that would give it away. */
   boolean statesTotalsWithLies;
 
+  /** Otherwise a liar does not say how far its page is complete, as at level 2. */
+  boolean booksLiesInStep;
+
   RebuildFixture() {
     this(TestNetwork.standard());
   }
@@ -260,6 +263,9 @@ abstract class RebuildFixture {
             .collect(Collectors.partitioningBy(Testimony.Total.class::isInstance));
     List<Testimony.Item> said = new ArrayList<>(lies.get(witness).apply(isTotal.get(false)));
     said.addAll(statesTotalsWithLies ? isTotal.get(true) : List.of());
+    if (booksLiesInStep) {
+      truth.items().stream().filter(Testimony.Through.class::isInstance).forEach(said::add);
+    }
     return new Testimony(said, truth.end());
   }
 
