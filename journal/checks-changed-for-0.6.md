@@ -166,7 +166,7 @@ A third model read the diff from `eecf645c` to `2754d6d7`, which also brought pa
 | Check | Verdict | Why |
 |---|---|---|
 | `ConsoleViewsTest`'s overdue trades | As strict | The test was wrong. The manual says that a fresh look-up of a trade whose cash is booked says `settled`. Each branch now also forbids the other's words, and the test still ends only on an undecided lock |
-| `ShortTrades` and `Dividends` wait for recovery | As strict | Seeds 5092 and 5121 failed on an alarm within 130 ms of the healing. These new stages now wait as `SeedRun` and `LateCopies` always have, for 1.5 s once the groups are whole |
+| `ShortTrades`, `Dividends` and `Rolls` wait for recovery | As strict | Seeds 5092, 5121 and 134 were judged before a parent that had just come back could be asked again, which takes up to 300 ms. These stages now wait as `SeedRun` and `LateCopies` always have, for 1.5 s once the groups are whole |
 | `LoadModel` | As strict | It feeds the rule a host's wait, as the product does. No load, seed or capacity changed, and every case of the overload tests is still there |
 | `bench`'s audit with `--no-ids` | As strict | The check was wrong, since such a seller may settle with another trade's buyer on equal terms. Those are counted together, and each balance follows its own side's answers. Other pairings are judged as before |
 | `RebuildSweepsTest`, and `RebuildTest`'s heap | As strict | They measure the largest entry, and an institution. The ratio is the same, hubs and roots have a test that passes, and what is open is expected to fail |
