@@ -18,6 +18,7 @@ import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CorporateAction;
+import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
@@ -236,6 +237,24 @@ class DividendTest extends ActionFixture {
     assertThat(net.apply("M", new CorporateAction.Tried(CLIENT, refusal, early.word())))
         .isEqualTo(Result.DONE);
     assertThat(net.apply("M", early)).isEqualTo(Result.DONE);
+  }
+
+  @Test
+  void noCopyOfAPaymentActsThatWasRefusedBeforeItsActionWasKnown() {
+    CorporateAction unread =
+        new CorporateAction.Tried(CLIENT, 0, new CorporateAction.Unread(ID, Field.ACTION, 0));
+    assertRefused(net.apply("M", unread), Refusal.UNKNOWN_ACTION);
+    announce();
+    assertRefused(net.apply("M", unread), Refusal.GROUNDS_CHANGED);
+    passRecordTime();
+
+    CorporateAction pay = new CorporateAction.Pay(ID, 370);
+    assertRefused(
+        net.apply("M", new CorporateAction.Tried(CLIENT, 0, pay)), Refusal.ACTION_WAS_REFUSED);
+    assertThat(view("M").waitsFor()).isEqualTo(ActionView.Wait.APPROVAL);
+    long refusal = net.ledgers.get("M").lastRefusal(CLIENT);
+    assertThat(net.apply("M", new CorporateAction.Tried(CLIENT, refusal, pay)))
+        .isEqualTo(Result.DONE);
   }
 
   @Test

@@ -7,6 +7,7 @@ import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.CorporateAction;
+import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.CredentialName;
 import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Order;
@@ -100,7 +101,15 @@ public record Subject(int kind, String owner, String text) {
         41, sender.value(), HexFormat.of().formatHex(Sha256.newDigest().digest(out.toArray())));
   }
 
+  /** Every word that such a {@link CorporateAction.Unread} may have stood for. */
+  public static Subject unread(CorporateAction.Tried tried, boolean isAnnouncement) {
+    return new Subject(isAnnouncement ? 63 : 64, tried.client().value(), tried.id().toString());
+  }
+
   public static Subject of(CorporateAction.Tried tried) {
+    if (tried.word() instanceof CorporateAction.Unread unread) {
+      return unread(tried, unread.field() != Field.ACTION);
+    }
     ByteWriter out = new ByteWriter();
     tried.word().write(out);
     return new Subject(62, tried.client().value(), HexFormat.of().formatHex(out.toArray()));

@@ -36,6 +36,14 @@ public sealed interface CorporateAction extends Command.Request {
   record Confirm(ActionId id, Revision revision) implements CorporateAction {}
 
   /**
+   * Stands for a word that a replica could not read by the books, so that its refusal is remembered.
+   *
+   * @param field {@link Field#ACTION} for a payment or a correction of an unknown action, or else
+   *     an announcement's date on which that edition of the calendar is closed
+   */
+  record Unread(ActionId id, Field field, long calendarEdition) implements CorporateAction {}
+
+  /**
    * One of those, from a sender whose refusals are remembered, so that no late copy acts after one.
    *
    * @param afterRefusal as in {@link Command.Instruct}
@@ -84,6 +92,10 @@ public sealed interface CorporateAction extends Command.Request {
         id.write(out.writeByte(5));
         revision.write(out);
       }
+      case Unread(var id, var field, long calendarEdition) -> {
+        id.write(out.writeByte(7));
+        out.writeEnum(field).writeLong(calendarEdition);
+      }
     }
   }
 
@@ -102,6 +114,7 @@ public sealed interface CorporateAction extends Command.Request {
       case 4 ->
           new Correct(ActionId.read(in), AccountPath.read(in), Amount.read(in), Revision.read(in));
       case 5 -> new Confirm(ActionId.read(in), Revision.read(in));
+      case 7 -> new Unread(ActionId.read(in), in.readEnum(Field.values()), in.readLong());
       default -> throw new MalformedException("no such word on a corporate action");
     };
   }

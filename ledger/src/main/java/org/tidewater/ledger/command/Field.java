@@ -53,5 +53,6 @@ public enum Field {
   ACTION_REVISION,
   RECORD_TIME,
   PAYING_LEDGER,
-  TOTAL
+  TOTAL,
+  PAYMENT_DATE
 }

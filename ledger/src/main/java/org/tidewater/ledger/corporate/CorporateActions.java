@@ -104,7 +104,8 @@ public final class CorporateActions implements RecordDates {
   public @Nullable Result judge(CorporateAction request) {
     boolean isAnyones =
         request.word() instanceof CorporateAction.Correct
-            || request.word() instanceof CorporateAction.Confirm;
+            || request.word() instanceof CorporateAction.Confirm
+            || request.word() instanceof CorporateAction.Unread;
     if (!isAnyones && context.config().role() != Role.DEPOSITORY) {
       return new Result.Refused(Refusal.NOT_THE_DEPOSITORY, Field.NONE);
     }
@@ -112,6 +113,7 @@ public final class CorporateActions implements RecordDates {
     return switch (request) {
       case CorporateAction.Tried tried -> judge(tried.word());
       case CorporateAction.Announce announce -> depository.judge(announce);
+      case CorporateAction.Unread unread -> refusalOf(unread, one != null);
       case CorporateAction _ when one == null ->
           new Result.Refused(Refusal.UNKNOWN_ACTION, Field.ACTION);
       case CorporateAction.Withdraw _ -> depository.judgeWithdrawal(requireNonNull(one));
@@ -119,6 +121,17 @@ public final class CorporateActions implements RecordDates {
       case CorporateAction.Correct correct -> corrections.judge(requireNonNull(one), correct);
       case CorporateAction.Confirm confirm -> corrections.judge(requireNonNull(one), confirm);
     };
+  }
+
+  /** If the books have changed since it was read, its sender is put off and tries again. */
+  private Result refusalOf(CorporateAction.Unread word, boolean isKnown) {
+    if (word.field() == Field.ACTION && !isKnown) {
+      return new Result.Refused(Refusal.UNKNOWN_ACTION, Field.ACTION);
+    }
+    return word.field() != Field.ACTION
+            && word.calendarEdition() == context.rulebook().calendarEdition()
+        ? new Result.Refused(Refusal.NOT_A_BUSINESS_DAY, word.field())
+        : new Result.Refused(Refusal.GROUNDS_CHANGED, Field.NONE);
   }
 
   public Result apply(CorporateAction request) {
@@ -134,6 +147,7 @@ public final class CorporateActions implements RecordDates {
       case CorporateAction.Pay _ -> one.get().isApproved = true;
       case CorporateAction.Correct correct -> corrections.correct(one.get(), correct);
       case CorporateAction.Confirm _ -> corrections.confirm(one.get());
+      case CorporateAction.Unread _ -> throw new IllegalStateException("it is always refused");
       case CorporateAction.Tried tried -> {
         return apply(tried.word());
       }

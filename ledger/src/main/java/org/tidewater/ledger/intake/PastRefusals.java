@@ -152,8 +152,17 @@ public final class PastRefusals {
   }
 
   boolean wasRefused(CorporateAction request) {
-    return request instanceof CorporateAction.Tried tried
-        && stands(Subject.of(tried), tried.client(), tried.afterRefusal());
+    if (!(request instanceof CorporateAction.Tried tried)) {
+      return false;
+    }
+    Subject unread =
+        switch (tried.word()) {
+          case CorporateAction.Announce _ -> Subject.unread(tried, true);
+          case CorporateAction.Pay _, CorporateAction.Correct _ -> Subject.unread(tried, false);
+          default -> null;
+        };
+    return stands(Subject.of(tried), tried.client(), tried.afterRefusal())
+        || (unread != null && stands(unread, tried.client(), tried.afterRefusal()));
   }
 
   boolean wasRefused(Carding.Add request) {

@@ -121,11 +121,12 @@ public final class Actions {
     };
   }
 
-  private Action corporate(CorporateAction word) {
+  private @Nullable Action corporate(CorporateAction word) {
     return switch (word) {
       case CorporateAction.Announce(var terms, var payer) ->
           plain(Verb.ANNOUNCE_ACTION, word.id(), text(terms) + ", through " + payer);
       case CorporateAction.Tried tried -> corporate(tried.word());
+      case CorporateAction.Unread _ -> null;
       case CorporateAction.Withdraw _ -> plain(Verb.WITHDRAW_ACTION, word.id(), "");
       case CorporateAction.Pay pay ->
           plain(Verb.PAY_ACTION, word.id(), pay.total() + " minor units");

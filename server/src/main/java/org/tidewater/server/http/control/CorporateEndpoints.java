@@ -21,6 +21,7 @@ import org.tidewater.ledger.command.CorporateAction.Confirm;
 import org.tidewater.ledger.command.CorporateAction.Correct;
 import org.tidewater.ledger.command.CorporateAction.Pay;
 import org.tidewater.ledger.command.CorporateAction.Tried;
+import org.tidewater.ledger.command.CorporateAction.Unread;
 import org.tidewater.ledger.command.CorporateAction.Withdraw;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Reference;
@@ -32,6 +33,7 @@ import org.tidewater.ledger.view.ActionView.MarketClaim;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.value.ActionId;
+import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Tree;
@@ -153,7 +155,19 @@ public record CorporateEndpoints(Request request, Reply reply) {
 
   public void announce(ByteBuf body) {
     CorporateAction.Terms terms = Documents.read(CorporateAction.Terms.class, body);
-    submit(books -> CorporateViews.announcement(terms, books.rulebook()));
+    submit(books -> {
+      try {
+        return CorporateViews.announcement(terms, books.rulebook());
+      } catch (ApiException e) {
+        if (e.error().code() != ErrorCode.NOT_A_BUSINESS_DAY) {
+          throw e;
+        }
+        return new Unread(
+            CorporateViews.id(terms.id()),
+            "record_date".equals(e.error().field()) ? Field.RECORD_TIME : Field.PAYMENT_DATE,
+            books.rulebook().calendarEdition());
+      }
+    });
   }
 
   public void withdraw(ByteBuf body) {
@@ -164,8 +178,8 @@ public record CorporateEndpoints(Request request, Reply reply) {
   public void pay(ByteBuf body) {
     CorporateAction.Payment given = Documents.read(CorporateAction.Payment.class, body);
     ActionId id = CorporateViews.id(given.id());
-    submit(books -> {
-      Asset currency = find(books, id).terms().currency();
+    submit(id, terms -> {
+      Asset currency = terms.currency();
       return new Pay(
           id,
           Fields.required("total", given.total(), text -> Decimals.parse(currency, text)).units());
@@ -177,8 +191,8 @@ public record CorporateEndpoints(Request request, Reply reply) {
     ActionId id = CorporateViews.id(given.id());
     AccountPath account = Orders.account("account", given.account());
     Revision seen = request.revision(Field.ACTION_REVISION);
-    submit(books -> {
-      Asset security = find(books, id).terms().security();
+    submit(id, terms -> {
+      Asset security = terms.security();
       Amount position =
           Fields.required("position", given.position(), text -> Decimals.parse(security, text));
       return new Correct(id, account, position, seen);
@@ -188,6 +202,15 @@ public record CorporateEndpoints(Request request, Reply reply) {
   public void confirm(ByteBuf body) {
     ActionId id = CorporateViews.id(Documents.read(CorporateAction.Id.class, body).id());
     write(new Confirm(id, request.revision(Field.ACTION_REVISION)));
+  }
+
+  /** For a word whose figure is read by the action's terms. */
+  private void submit(
+      ActionId id, Function<ActionTerms, org.tidewater.ledger.command.CorporateAction> word) {
+    submit(books ->
+        books.corporateActions().find(id) instanceof ActionView action
+            ? word.apply(action.terms())
+            : new Unread(id, Field.ACTION, 0));
   }
 
   /** A replica that was behind would read a date by an old calendar, or know no such action. */
