@@ -207,10 +207,10 @@ public record CorporateEndpoints(Request request, Reply reply) {
   /** For a word whose figure is read by the action's terms. */
   private void submit(
       ActionId id, Function<ActionTerms, org.tidewater.ledger.command.CorporateAction> word) {
-    submit(books ->
-        books.corporateActions().find(id) instanceof ActionView action
-            ? word.apply(action.terms())
-            : new Unread(id, Field.ACTION, 0));
+    submit(books -> {
+      ActionView action = books.corporateActions().find(id);
+      return action == null ? new Unread(id, Field.ACTION, 0) : word.apply(action.terms());
+    });
   }
 
   /** A replica that was behind would read a date by an old calendar, or know no such action. */
