@@ -36,7 +36,8 @@ public sealed interface CorporateAction extends Command.Request {
   record Confirm(ActionId id, Revision revision) implements CorporateAction {}
 
   /**
-   * Stands for a word that a replica could not read by the books, so that its refusal is remembered.
+   * Stands for a word that a replica could not read by the books, so that its refusal is
+   * remembered.
    *
    * @param field {@link Field#ACTION} for a payment or a correction of an unknown action, or else
    *     an announcement's date on which that edition of the calendar is closed

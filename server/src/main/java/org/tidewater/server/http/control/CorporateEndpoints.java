@@ -178,12 +178,15 @@ public record CorporateEndpoints(Request request, Reply reply) {
   public void pay(ByteBuf body) {
     CorporateAction.Payment given = Documents.read(CorporateAction.Payment.class, body);
     ActionId id = CorporateViews.id(given.id());
-    submit(id, terms -> {
-      Asset currency = terms.currency();
-      return new Pay(
-          id,
-          Fields.required("total", given.total(), text -> Decimals.parse(currency, text)).units());
-    });
+    submit(
+        id,
+        terms -> {
+          Asset currency = terms.currency();
+          return new Pay(
+              id,
+              Fields.required("total", given.total(), text -> Decimals.parse(currency, text))
+                  .units());
+        });
   }
 
   public void correct(ByteBuf body) {
@@ -191,12 +194,14 @@ public record CorporateEndpoints(Request request, Reply reply) {
     ActionId id = CorporateViews.id(given.id());
     AccountPath account = Orders.account("account", given.account());
     Revision seen = request.revision(Field.ACTION_REVISION);
-    submit(id, terms -> {
-      Asset security = terms.security();
-      Amount position =
-          Fields.required("position", given.position(), text -> Decimals.parse(security, text));
-      return new Correct(id, account, position, seen);
-    });
+    submit(
+        id,
+        terms -> {
+          Asset security = terms.security();
+          Amount position =
+              Fields.required("position", given.position(), text -> Decimals.parse(security, text));
+          return new Correct(id, account, position, seen);
+        });
   }
 
   public void confirm(ByteBuf body) {
