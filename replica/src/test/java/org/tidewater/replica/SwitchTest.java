@@ -23,6 +23,9 @@ import org.tidewater.replica.wire.LinkFrame;
 
 /** A covered ledger goes over to other rules. The rig's machines stand in for processes. */
 class SwitchTest extends KeptNetwork {
+  /** The edition of testimony that this release asks for first. */
+  private static final long FIRST_QUESTION = 6;
+
   private static final int LEVEL = Dialect.OF_THIS_RELEASE.highest();
   private static final Rules FIRST = Rules.UNSTAMPED;
   private static final Rules NEXT = new Rules(0xb2);
@@ -154,7 +157,7 @@ class SwitchTest extends KeptNetwork {
 
   private static boolean asksAtTheFirstLevelInstead(Rig.Sent sent) {
     Envelope own = sent.envelope();
-    if (!(own.frame() instanceof LinkFrame.Testify asked) || asked.edition() != 2) {
+    if (!(own.frame() instanceof LinkFrame.Testify asked) || asked.edition() != FIRST_QUESTION) {
       return false;
     }
     var earlier = new LinkFrame.Testify(asked.request(), 0, asked.page());

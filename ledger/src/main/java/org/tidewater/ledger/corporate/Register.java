@@ -175,7 +175,7 @@ final class Register {
   }
 
   private static int bitOf(Asset security) {
-    return (int) (security.packed() * GOLDEN_RATIO >>> (Long.SIZE - FILTER_BITS));
+    return (int) ((security.packed() * GOLDEN_RATIO) >>> (Long.SIZE - FILTER_BITS));
   }
 
   private void mark(Asset security) {
