@@ -251,8 +251,12 @@ final class LeadersWork {
     pace.proposed(messages, full, nowMillis);
     raft.propose(body.finish());
     workIndex = raft.last().index();
-    if (ledger.config().role() != Role.INSTITUTION) {
-      raft.noteMessages(taken); // A fund's messages would show its institution's own business.
+    if (ledger.config().role() == Role.INSTITUTION) {
+      // Its entries, and its funds' messages, would show its own business.
+      raft.noteWork(links.takenFromAbove());
+    } else {
+      raft.noteWork(1);
+      raft.noteMessages(taken);
     }
     if (timedIndex == 0 && taken > 0) {
       timedIndex = workIndex;

@@ -271,6 +271,11 @@ public final class RaftGroup {
     Objects.requireNonNull(leading).noteMessages(count, now());
   }
 
+  /** Hears of work that makes a handover dear. Neighbours see who leads, so none that is private. */
+  public void noteWork(long count) {
+    successors.noteWork(count, now());
+  }
+
   /** The follower that should pass this leader's log on to the keeper, or {@link Vote#NOBODY}. */
   public int carrier(long nowMillis) {
     return leading == null ? Vote.NOBODY : leading.carriers(nowMillis).ofKeeper(nowMillis);

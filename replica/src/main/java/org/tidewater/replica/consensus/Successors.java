@@ -51,8 +51,8 @@ final class Successors {
 
   private static final int SMALL_GAIN_PERCENT = 10;
 
-  /** A ledger is working if it has logged so many entries within this time. */
-  private static final int WORKING_ENTRIES = 16;
+  /** A ledger is working if it has noted so much work within this time. */
+  private static final int LEAST_WORK = 16;
 
   private static final int WORKING_MILLIS = 3_000;
 
@@ -122,8 +122,7 @@ final class Successors {
   private long robbedSinceMillis = NEVER;
   private double stagger = 1;
 
-  // The log had reached that index at that time.
-  private long markIndex;
+  private long workSinceMark;
   private long markMillis;
   private long workingUntilMillis;
 
@@ -145,8 +144,8 @@ final class Successors {
     electedMillis = nowMillis;
     staysUntilMillis = term == operatorsTerm ? nowMillis + OPERATORS_CHOICE_MILLIS : 0;
     startWaitingAgain();
-    markIndex = 0;
-    markMillis = Long.MIN_VALUE;
+    workSinceMark = 0;
+    markMillis = nowMillis;
     candidates.forEach(each -> each.steadyMillis = NEVER);
     if (isPlanned()) {
       stagger = context.random().nextDouble(1, MOST_STAGGER);
@@ -176,10 +175,14 @@ final class Successors {
     it.quickDisk = reply.quickDisk();
     it.stolenPercent = reply.stolenPercent();
     it.busyPercent = reply.busyPercent();
-    if (lastIndex - markIndex >= WORKING_ENTRIES) {
+  }
+
+  void noteWork(long count, long nowMillis) {
+    workSinceMark += count;
+    if (workSinceMark >= LEAST_WORK) {
       workingUntilMillis =
           markMillis >= nowMillis - WORKING_MILLIS ? nowMillis + WORKING_MILLIS : 0;
-      markIndex = lastIndex;
+      workSinceMark = 0;
       markMillis = nowMillis;
     }
   }

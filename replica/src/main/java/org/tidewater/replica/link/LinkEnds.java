@@ -37,6 +37,7 @@ public final class LinkEnds {
   private int nextToServe;
   private boolean needsEntry;
   private long messagesWaiting;
+  private long takenFromAbove;
 
   /** Announces the new leader to every neighbour. */
   public LinkEnds(
@@ -150,6 +151,7 @@ public final class LinkEnds {
       }
     }
     messagesWaiting = 0;
+    takenFromAbove = 0;
     int drained = 0;
     long taken = 0;
     while (drained < ends.size() && taken < enough && !body.isFull() && !weight.isFull()) {
@@ -158,11 +160,18 @@ public final class LinkEnds {
         LinkEnd end = ends.get(nextToServe);
         long waiting = end.messagesWaiting();
         drained = end.contribute(body, weight, nowMillis) ? 0 : drained;
-        taken += waiting - end.messagesWaiting();
+        long ofThisLink = waiting - end.messagesWaiting();
+        taken += ofThisLink;
+        takenFromAbove += ledger.config().trusts(end.link().neighbour()) ? ofThisLink : 0;
         entryMillis[nextToServe] = end.entryMillis();
       }
       nextToServe = (nextToServe + 1) % ends.size();
     }
     return taken;
+  }
+
+  /** How many of the messages last contributed came from a parent, or from the other root. */
+  public long takenFromAbove() {
+    return takenFromAbove;
   }
 }
