@@ -271,7 +271,9 @@ public final class RaftGroup {
     Objects.requireNonNull(leading).noteMessages(count, now());
   }
 
-  /** Hears of work that makes a handover dear. Neighbours see who leads, so none that is private. */
+  /**
+   * Hears of work that makes a handover dear. Neighbours see who leads, so none that is private.
+   */
   public void noteWork(long count) {
     successors.noteWork(count, now());
   }
