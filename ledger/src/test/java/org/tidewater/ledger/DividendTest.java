@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
@@ -152,6 +153,22 @@ class DividendTest extends ActionFixture {
     net.pass(20_000);
     assertThat(dividends()).isEqualTo(Map.of("alpha main", 370L));
     assertAllPaid();
+  }
+
+  @Test
+  @ExpectedToFail(value = "last-paying-ledger-pays-all", withExceptions = AssertionError.class)
+  void aPayingLedgerPaysOnlyForTheActionsThatNameIt() {
+    fundAgent(1_000);
+    ActionId others = ActionId.of("DIV-0");
+    net.apply("M", new CorporateAction.Announce(terms(others), new LedgerName("cust2")));
+    net.pass(1_000);
+    announce(terms(ID));
+    passRecordTime();
+    net.apply("M", new CorporateAction.Pay(others, 370));
+    net.apply("M", new CorporateAction.Pay(ID, 370));
+    net.pass(60_000);
+
+    assertThat(held("payer", AGENT, EURO)).isGreaterThanOrEqualTo(1_000 - 370);
   }
 
   @Test
