@@ -29,7 +29,7 @@ The model, `dividend.pml`, was written after the code and not before. Its four w
 - **"A lost sale is an ordinary trade, so the rebuild finds it."** It finds the legs that a neighbour remembers. If the seller and its bank went back together, the cash stayed at the cash root for a desk to claim, and no desk has a paper for a ledger's own sale. A sale's secret now follows from the total sold before it, so rebuilt books can ask for it.
 - **Only the last sale can be lost.** A run of them can, so the books walk the chain.
 - **A sale has one side at a ledger.** A paying ledger that holds the security sells to itself, under one hash.
-- **A hub can always book a lost sale first.** The debit needed the credit of the payout, which waited for that sale to leave suspense.
+- **A hub can always book a lost sale first.** The debit needed the credit of the payout, which waited for that sale to leave suspense. Our first mend believed any child's payment in vouchers, so two liars could make them from nothing (`RebuildLiarsTest`). It is now bounded by what is left to pay. A bound by the child's own share would be tighter, but that is not known until the rebuild has ended.
 - **Round lots hide a holding.** They do not, since the rest follows a second later. With no cash of its own in `income`, a root sees the exact proceeds of 40 holders in 40. With 10,000 there it sees none exactly, and is 6% out at the median (`DividendAmountsTest`). Blurring by default would need somebody to lend that cash, or holders to wait for the next payment.
 
 These stages give each ledger a backup of another age, and so found an older bug too. When both roots were rebuilt, a repeated `HOLD` could cross the depository's proof of that trade, which it then held for ever (`RebuildLateWordsTest`).

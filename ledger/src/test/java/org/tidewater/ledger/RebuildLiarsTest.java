@@ -2,11 +2,13 @@ package org.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.command.Status;
@@ -15,13 +17,16 @@ import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Via;
+import org.tidewater.protocol.value.Vouchers;
 
 /** A child gains nothing by false testimony. */
 class RebuildLiarsTest extends RebuildFixture {
@@ -100,6 +105,22 @@ class RebuildLiarsTest extends RebuildFixture {
 
     assertThat(omnibus("C", "bank1", EURO)).isEqualTo(1_400);
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoChildrenCannotMakeValueByAPaymentThatNeitherCouldMeet(boolean inVouchers) {
+    Leg leg = new Leg(inVouchers ? Vouchers.of(EURO) : SHARE, new Amount(1_000_000));
+    Secret secret = net.drawSecret();
+    Attempt attempt = new Attempt(secret.hash(), new Cutoff(net.nowMillis + 2_000));
+    Settlement paid = new Settlement(attempt, secret, Kind.TRANSFER, Direction.OUT, leg);
+    lies.put("cust1", _ -> List.of(new Testimony.Posted(1_000, paid, Via.NONE, Seal.NONE)));
+    lies.put(
+        "cust2", _ -> List.of(new Testimony.Posted(1_000, paid.opposite(), Via.NONE, Seal.NONE)));
+
+    rebuild("M");
+
+    assertThat(omnibus("M", "cust2", leg.asset())).isZero();
   }
 
   @ParameterizedTest

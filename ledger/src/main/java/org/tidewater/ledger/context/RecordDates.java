@@ -2,6 +2,7 @@ package org.tidewater.ledger.context;
 
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
 
 /** What corporate actions ask of a ledger's ordinary work. */
 public interface RecordDates {
@@ -19,6 +20,11 @@ public interface RecordDates {
 
   /** At the depository: every attempt with a cut-off up to this time has ended, or is held. */
   default void closedUpTo(long watermarkMillis) {}
+
+  /** At the depository: the most of this voucher that lost books may have credited to a child. */
+  default long mayHaveCredited(LedgerName child, Asset voucher) {
+    return 0;
+  }
 
   /** Whether this account holds proceeds that have yet to be paid out, so no client debits it. */
   default boolean isIncome(AccountPath account) {

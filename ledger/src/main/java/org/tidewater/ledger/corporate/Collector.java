@@ -146,7 +146,7 @@ final class Collector {
     return isAsking;
   }
 
-  private static long sum(long first, long second) {
+  static long sum(long first, long second) {
     return first + second < 0 ? Long.MAX_VALUE : first + second;
   }
 

@@ -306,6 +306,19 @@ public final class CorporateActions implements RecordDates {
     }
   }
 
+  /** The child's own position may be unknown yet, so this is all that is left to pay. */
+  @Override
+  public long mayHaveCredited(LedgerName child, Asset voucher) {
+    return register.open().stream()
+        .filter(one ->
+            Vouchers.of(one.terms().currency()).equals(voucher)
+                && !one.hasPaid(child)
+                && (one.stage() != ActionStage.ANNOUNCED
+                    || one.terms().recordMillis() <= context.nowMillis()))
+        .mapToLong(till::left)
+        .reduce(0, Collector::sum);
+  }
+
   @Override
   public boolean isIncome(AccountPath account) {
     return till.isIncome(account);

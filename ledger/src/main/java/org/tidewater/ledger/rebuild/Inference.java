@@ -14,6 +14,8 @@ import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.RecordDates;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.rebuild.Searches.Seeker;
 import org.tidewater.ledger.rebuild.Witnesses.Witness;
@@ -35,6 +37,7 @@ final class Inference {
   private record Holding(int holder, Asset asset) {}
 
   private final Role role;
+  private final RecordDates recordDates;
   private final Book book;
   private final Witnesses witnesses;
   private final Evidence evidence;
@@ -49,12 +52,14 @@ final class Inference {
   private final Map<Holding, Long> gains = new LinkedHashMap<>();
 
   Inference(
-      LedgerConfig config,
+      Context context,
       Book book,
       Witnesses witnesses,
       Evidence evidence,
       boolean cashRootAwaitsMore) {
     this.cashRootAwaitsMore = cashRootAwaitsMore;
+    LedgerConfig config = context.config();
+    this.recordDates = context.recordDates();
     this.role = config.role();
     this.book = book;
     this.witnesses = witnesses;
@@ -293,13 +298,14 @@ final class Inference {
    * may be credited again only once this is known, and their debit then waits in suspense.
    */
   private boolean canPay(@Nullable Witness payer, Leg leg) {
-    if (payer != null && Vouchers.isOne(leg.asset())) {
-      return true;
+    if (payer == null) {
+      return false;
     }
-    return payer != null
-        && book.omnibusOf(payer.name()).available(leg.asset())
-                + gains.getOrDefault(new Holding(HolderCode.of(payer.name()), leg.asset()), 0L)
-            >= leg.amount().units();
+    Asset asset = leg.asset();
+    long toCome = Vouchers.isOne(asset) ? recordDates.mayHaveCredited(payer.name(), asset) : 0;
+    return book.omnibusOf(payer.name()).available(asset)
+            + gains.getOrDefault(new Holding(HolderCode.of(payer.name()), asset), 0L)
+        >= leg.amount().units() - toCome;
   }
 
   /**

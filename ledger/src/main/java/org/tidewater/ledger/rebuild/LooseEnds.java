@@ -186,7 +186,7 @@ final class LooseEnds {
 
   private Inference inference() {
     return new Inference(
-        context.config(),
+        context,
         book,
         witnesses,
         evidence,
