@@ -133,3 +133,7 @@ With spikes at 60,000 a second and north cut off for 42 s, **every check held an
 | Replicas' threads: cores that ran; that waited | 134; 153 | 187; 320 | 131; 329 |
 
 **The machines are now busy, so each must have less to do.** Without north the other two sites were about 80% full. Hubs also held work in their queues for 0.8 to 3.8 s while their loops had room, which made the elections' backlog last 25 s.
+
+## At `2754d6d7a`
+
+**The question.** There is now one admission controller, a hub's budget grows while its loop is idle, and a lost site's leaves are shared out at once. Does the network carry the target's 100,000 a second with its spikes while calm, and does a lost site still make accepted trades expire at 60,000?
