@@ -53,7 +53,7 @@ public final class PauseCommand extends ProcedureCommand {
     StringBuilder text = new StringBuilder();
     for (PauseSettings.Setting own : settings.subtrees()) {
       text.append(
-          "%-9s %s%n"
+          "%-7s %s%n"
               .formatted(
                   Json.name(requireNonNull(own.policy())),
                   requireNonNullElse(own.account(), WHOLE)));

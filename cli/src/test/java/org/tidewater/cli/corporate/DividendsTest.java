@@ -102,7 +102,8 @@ class DividendsTest {
     Instant record;
     List<Trading.Deal> deals;
     try (Trading trading = live.trade(ALDER, BIRCH)) {
-      record = Instant.now().plusSeconds(20).truncatedTo(ChronoUnit.SECONDS);
+      // It must still be over 14 s away when a starved depository gets the announcement.
+      record = Instant.now().plusSeconds(45).truncatedTo(ChronoUnit.SECONDS);
       Path file =
           Files.writeString(
               folder.resolve("actions.csv"),
