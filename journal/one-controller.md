@@ -32,7 +32,19 @@ The best row let up to 61 accepted trades expire. At twice the capacity among 12
 
 ## On real processes
 
-Not yet written up.
+`bench --by-name` on `small`, with the quick compiler only, on four cores of a machine that others were using. **Its speed varied by half between runs, so these rates do not tell the builds apart.** The old build is `eecf645c`, and the new one `7c5845cf`. Each figure is one run.
+
+| Load | Old | New |
+|---|---|---|
+| 4,000 a second, about twice the capacity: settled a second from 5 s to 30 s | 1,979; 1,853 | 1,979; 1,647; 2,618 |
+| The same: accepted and expired | 0; 0 | 0; 0; **6** |
+| 2,000 a second, about the capacity: p99 | 5,967 ms | 2,343 ms |
+| The same, with three cores taken away for 12 s: share of the ideal count; slowest 5 s | 66%; 62 a second | 75%; 457 a second |
+
+Nobody was told late in these. Taking cores away did not make the old build lose a trade. A cold `medium` at fifteen times its capacity did: 37 expired, and parties were told late. The new build has not had that run.
+A draft with a shorter reserve settled 2,830 and 1,961 a second, and lost 1 and 14.
+
+The six were sent as the overload ended, between the deepest funds. From reading, they were late retries whose other sides had turned to notes. When the wake ends, thousands of vain guesses turn to notes together, and the host's turns then took 500 ms. That is not mended.
 
 ## What held back work that could be carried
 

@@ -37,20 +37,26 @@ public final class Pacer {
    *
    * @param trades how many of the requests that wait there are {@link #paces paced}
    * @param hostMillis how long a new one is expected to wait for its host
+   * @param queuedMillis how long the oldest has waited, if so many wait that they are the cause
    * @param refusedMillis when the host last kept any out
    */
-  public record Ahead(int trades, long hostMillis, long refusedMillis) {
+  public record Ahead(int trades, long hostMillis, long queuedMillis, long refusedMillis) {
     /** From this wait for a host, some sides are refused. */
     public static final long LONG_MILLIS = RefusalRule.HOST_MILLIS;
 
     public static final Ahead NOTHING = new Ahead(0, 0);
 
     public Ahead(int trades, long hostMillis) {
-      this(trades, hostMillis, 0);
+      this(trades, hostMillis, 0, 0);
     }
 
     public Ahead withOneMore() {
-      return new Ahead(trades + 1, hostMillis, refusedMillis);
+      return new Ahead(trades + 1, hostMillis, queuedMillis, refusedMillis);
+    }
+
+    /** A flood may stand before the log for some time before any answer shows its wait. */
+    boolean isQueue(Window window) {
+      return hostMillis > LONG_MILLIS || window.isQueue(queuedMillis);
     }
   }
 
@@ -155,7 +161,7 @@ public final class Pacer {
   private static boolean isOn(Lane lane, Ahead ahead, long nowMillis) {
     return lane.window.wakeMillis(nowMillis) > -RETRIES_MILLIS
         || nowMillis < ahead.refusedMillis() + RETRIES_MILLIS
-        || ahead.hostMillis() > RefusalRule.HOST_MILLIS;
+        || ahead.isQueue(lane.window);
   }
 
   /** Whether a new instruction would be done in good time. */
@@ -197,7 +203,7 @@ public final class Pacer {
 
   /** An urgent side counts all who are due soon, since it would take their time by passing them. */
   private long waitMillis(Lane lane, Deadline deadline, Ahead ahead, long nowMillis) {
-    if (!lane.window.hasQueue(nowMillis) && ahead.hostMillis() <= RefusalRule.HOST_MILLIS) {
+    if (!lane.window.hasQueue(nowMillis) && !ahead.isQueue(lane.window)) {
       return 0;
     }
     long soonMillis = nowMillis + context.ladder().longestAttemptMillis();

@@ -58,10 +58,11 @@ public final class OverloadFilter {
   /** Logs the other requests, and gives {@code done} every result in order. */
   public void submit(
       long wallMillis,
+      long queuedMillis,
       List<? extends Command.Request> requests,
       BooleanSupplier awaited,
       Consumer<Answer<List<Result>>> done) {
-    Pacer.Ahead ahead = new Pacer.Ahead(tradesAhead, hostWait.millis(tradesAhead), refusedMillis);
+    Pacer.Ahead ahead = new Pacer.Ahead(tradesAhead, hostWait.millis(tradesAhead), queuedMillis, refusedMillis);
     if (ahead.hostMillis() > Pacer.Ahead.LONG_MILLIS) {
       refusedMillis = wallMillis;
     }

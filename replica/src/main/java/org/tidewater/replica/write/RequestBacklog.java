@@ -6,6 +6,9 @@ import org.tidewater.replica.log.Requests;
 final class RequestBacklog {
   private static final long MAX_BYTES = 16 << 20;
 
+  /** More than a file's upload keeps waiting, however low the limit is set. */
+  private static final int LONG_REQUESTS = 5_000;
+
   private final int maxRequests;
   private int count;
   private long bytes;
@@ -27,6 +30,10 @@ final class RequestBacklog {
   void remove(Requests requests) {
     count -= requests.count();
     bytes -= requests.bytes();
+  }
+
+  boolean isLong() {
+    return count > LONG_REQUESTS;
   }
 
   int count() {

@@ -88,6 +88,11 @@ public final class Submissions implements GroupMember.Listener {
     }
   }
 
+  /** How long the oldest batch has waited, or 0 if too few wait to be the cause of that. */
+  public long queuedMillis(long nowMillis) {
+    return backlog.isLong() ? nowMillis - calls.oldest().addedMillis : 0;
+  }
+
   public int backlog() {
     return backlog.count();
   }
@@ -95,6 +100,7 @@ public final class Submissions implements GroupMember.Listener {
   private final class Submission extends LeaderCall<List<Result>> {
     private final Requests requests;
     private final BooleanSupplier awaited;
+    private final long addedMillis;
     private long since;
 
     Submission(
@@ -104,6 +110,7 @@ public final class Submissions implements GroupMember.Listener {
         BooleanSupplier awaited,
         Consumer<Answer<List<Result>>> done) {
       super(calls.nextId(), nowMillis + timeoutMillis, done);
+      this.addedMillis = nowMillis;
       this.requests = requests;
       this.awaited = awaited;
     }
