@@ -72,7 +72,7 @@ Each was found by reading. None was timed by itself.
 
 ## What is left
 
-- **The aim was a thousand lines fewer, and it is about 620.** `CrowdedOut` shares a parent's room for EXPECTs, which is a stock and needs rounds that both sides know. It stays, as do `SlowSyncs` and `NoteRates`, which only measure.
+- **The aim was a thousand lines fewer, and it is about 590.** `CrowdedOut` shares a parent's room for EXPECTs, which is a stock and needs rounds that both sides know. It stays, as do `SlowSyncs` and `NoteRates`, which only measure.
 - **Several cases of `LoadModel` lie near an edge.** A change of a quarter in one constant often moves one from no loss to a few. Run all three of its test classes after any change.
 - **No rule at the door can know of a slowdown that comes later.** A cold start at twelve times what the model carries still loses about 330 trades of its first 1.5 s, where it lost 665.
 - **A refused side is still parsed and given its secret.** Only the replica's two further passes over each batch have gone.
