@@ -86,7 +86,8 @@ final class ClientCalls {
     } else if (loop.store().isOverrun()) {
       held.accept(new Answer.Failed<>(Failure.OVERLOADED));
     } else {
-      overloadFilter.submit(agreedMillis(), submissions.queuedMillis(loop.nowMillis()), requests, awaited, held);
+      overloadFilter.submit(
+          agreedMillis(), submissions.queuedMillis(loop.nowMillis()), requests, awaited, held);
     }
   }
 

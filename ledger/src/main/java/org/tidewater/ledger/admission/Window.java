@@ -131,10 +131,14 @@ final class Window {
 
   /**
    * Until one with so many waiting before it is done. A ledger that has settled next to nothing
-   * goes by its {@link #FEW} places, each of which takes at least {@code tradeMillis}, or by twice as many once its window has grown on an idle route.
+   * goes by its {@link #FEW} places, each of which takes at least {@code tradeMillis}, or by twice
+   * as many once its window has grown on an idle route.
    */
   long millisBehind(long waiting, long tradeMillis) {
-    long few = isIdle && !yields && size > least * PARTS ? 2 * FEW : FEW * OPEN_MILLIS / Math.max(OPEN_MILLIS, tradeMillis);
+    long few =
+        isIdle && !yields && size > least * PARTS
+            ? 2 * FEW
+            : FEW * OPEN_MILLIS / Math.max(OPEN_MILLIS, tradeMillis);
     long places = Math.max(Math.max(1, few), earned(OPEN_MILLIS));
     return Math.max(0, waiting + open - FEW) * OPEN_MILLIS / places;
   }

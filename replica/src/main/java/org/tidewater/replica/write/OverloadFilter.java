@@ -62,7 +62,8 @@ public final class OverloadFilter {
       List<? extends Command.Request> requests,
       BooleanSupplier awaited,
       Consumer<Answer<List<Result>>> done) {
-    Pacer.Ahead ahead = new Pacer.Ahead(tradesAhead, hostWait.millis(tradesAhead), queuedMillis, refusedMillis);
+    Pacer.Ahead ahead =
+        new Pacer.Ahead(tradesAhead, hostWait.millis(tradesAhead), queuedMillis, refusedMillis);
     if (ahead.hostMillis() > Pacer.Ahead.LONG_MILLIS) {
       refusedMillis = wallMillis;
     }
