@@ -70,7 +70,7 @@ final class FetchWindow {
   void end(long nowMillis) {
     long tookMillis = nowMillis - beganMillis;
     singleMillis = slices == 1 ? tookMillis : singleMillis;
-    int roundMillis = gentle ? GENTLE_ROUND_MILLIS : ROUND_MILLIS;
+    long roundMillis = gentle ? GENTLE_ROUND_MILLIS : ROUND_MILLIS;
     restMillis =
         gentle
             ? Math.clamp(4 * (tookMillis - singleMillis - roundMillis), 0, LONGEST_REST_MILLIS)

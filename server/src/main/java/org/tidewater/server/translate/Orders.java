@@ -166,12 +166,12 @@ public final class Orders {
     } else if (isWhole) {
       throw Fields.invalid("least_part", "an instruction has either this or whole");
     } else if (!isTradeByName
-        || securities.allocations().size() > 1
-        || cash.allocations().size() > 1) {
+        || requireNonNull(securities).allocations().size() > 1
+        || requireNonNull(cash).allocations().size() > 1) {
       throw Fields.invalid(
           "least_part", "this is only for a trade by name, with one account on each leg");
     }
-    Asset asset = securities.asset();
+    Asset asset = requireNonNull(securities).asset();
     Leg least =
         Fields.required(
             "least_part", request.leastPart(), text -> new Leg(asset, Decimals.parse(asset, text)));
