@@ -16,7 +16,9 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Command;
@@ -24,11 +26,13 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartRule;
 import org.tidewater.ledger.command.PartyNames;
+import org.tidewater.ledger.command.Reallocation;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Remarks;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.protocol.value.Amount;
@@ -208,6 +212,39 @@ class PartsAfterLossTest extends LostSpanFixture {
         .isEqualTo(refused(Refusal.SETTLED_OTHERWISE));
     assertThat(claim(lost, side("twin", side, 160, 801, 0)))
         .isEqualTo(refused(Refusal.NOTHING_TO_CLAIM));
+  }
+
+  @Test
+  void aClaimSaysThatItsPartsAreBookedToTheAccountsFromBeforeALostReallocation() {
+    AccountPath later = new AccountPath("later");
+    net.apply("alpha", new Command.Open(later));
+    net.apply("beta", new Command.SetPartials(Subtree.WHOLE, false, Revision.ANY));
+    trade("matched");
+    Order.Settle first = (Order.Settle) sale.order();
+    Command.Instruct second =
+        sale.with(
+            Reallocation.of(
+                first, 1, first.securities(), Split.of(EURO, new Amount(801), later)));
+    assertThat(net.apply("alpha", second)).isInstanceOf(Result.Accepted.class);
+    net.apply("beta", new Command.SetPartials(Subtree.WHOLE, true, Revision.ANY));
+    net.pass(8_000);
+    assertThat(net.holding("alpha", later, EURO).balance().units()).isEqualTo(450);
+
+    loseAndClaim("alpha");
+
+    assertThat(stateAt("alpha").status()).isEqualTo(Status.PARTLY_SETTLED);
+    assertThat(net.holding("alpha", MAIN, EURO).balance().units()).isEqualTo(450);
+    assertThat(claim("alpha", second)).isEqualTo(refused(Refusal.REALLOCATION_LOST));
+  }
+
+  @Test
+  @ExpectedToFail(value = "lost-buyer-guesses-the-rest", withExceptions = AssertionError.class)
+  void aBuyerThatLostItsMatchShowsTheSellersAmount() {
+    trade("before");
+
+    loseAndClaim("beta");
+
+    assertThat(stateAt("beta").match().agreed().cashUnits()).isEqualTo(801);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.tidewater.api.json;
 
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,10 +36,15 @@ public record Parts(
 
   /** The same trade, for only what has yet to settle. */
   public InstructionRequest remainderOf(InstructionRequest whole) {
+    // Rounding can leave a small rest nothing but interest, which no instruction may state.
+    boolean isAllInterest =
+        remainingAccruedInterest != null
+            && new BigDecimal(remainingAccruedInterest).compareTo(new BigDecimal(remainingAmount))
+                >= 0;
     return whole
         .with(InstructionField.QUANTITY, remainingQuantity)
         .with(InstructionField.AMOUNT, remainingAmount)
-        .with(InstructionField.ACCRUED_INTEREST, remainingAccruedInterest);
+        .with(InstructionField.ACCRUED_INTEREST, isAllInterest ? null : remainingAccruedInterest);
   }
 
   /** Such as "900 settled, 700 remaining". */

@@ -70,7 +70,7 @@ public enum Refusal {
   GOES_IN_PARTS(
       "it has begun to settle in parts, or has offered to and so needs one account a leg with parts turned on; move funds to its account instead"),
   REALLOCATION_LOST(
-      "this has settled, and is booked to the accounts that it had before this reallocation; do not instruct it anew, but look it up and move what belongs elsewhere"),
+      "this has settled, in whole or in part, and is booked to the accounts that it had before this reallocation; do not instruct that anew, but look it up and move what belongs elsewhere"),
   /** Worth retrying. */
   ATTEMPT_UNDER_WAY(
       "an attempt to match or settle it is under way, or its counterparty has not been heard since a rebuild; send it again shortly"),

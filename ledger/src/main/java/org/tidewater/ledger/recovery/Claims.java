@@ -74,7 +74,9 @@ public record Claims(
     } else if (known != null
         && hasItsTerms
         && order.reallocation() != known.order().reallocation()) {
-      return isLater && known.status() == Status.SETTLED
+      boolean hasBooked =
+          known.status() == Status.SETTLED || known.status() == Status.PARTLY_SETTLED;
+      return isLater && hasBooked
           ? refuse(Refusal.REALLOCATION_LOST)
           : new Result.Accepted(known, false);
     } else if (known == null || isLater) {

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.Parts;
 import org.tidewater.files.FileException;
 import org.tidewater.files.instruct.Conventions;
 import org.tidewater.files.instruct.Declared;
@@ -78,6 +79,17 @@ class LostRowsTest {
         .extracting(InstructionRequest::reference)
         .hasSize(2)
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aRestThatRoundsToNothingButInterestDoesNotStopTheFile() throws IOException {
+    InstructionRequest whole =
+        sale("bond").byName("birch").build().with(InstructionField.ACCRUED_INTEREST, "30.00");
+    Parts parts = new Parts("999", "999", "2499.99", "1", "0.01", "0.01", null, List.of());
+
+    assertThat(throughAFile(List.of(parts.remainderOf(whole))))
+        .extracting(InstructionRequest::amount)
+        .containsExactly("0.01");
   }
 
   @Test
