@@ -223,8 +223,7 @@ class PartsAfterLossTest extends LostSpanFixture {
     Order.Settle first = (Order.Settle) sale.order();
     Command.Instruct second =
         sale.with(
-            Reallocation.of(
-                first, 1, first.securities(), Split.of(EURO, new Amount(801), later)));
+            Reallocation.of(first, 1, first.securities(), Split.of(EURO, new Amount(801), later)));
     assertThat(net.apply("alpha", second)).isInstanceOf(Result.Accepted.class);
     net.apply("beta", new Command.SetPartials(Subtree.WHOLE, true, Revision.ANY));
     net.pass(8_000);
