@@ -137,3 +137,47 @@ With spikes at 60,000 a second and north cut off for 42 s, **every check held an
 ## At `2754d6d7a`
 
 **The question.** There is now one admission controller, a hub's budget grows while its loop is idle, and a lost site's leaves are shared out at once. Does the network carry the target's 100,000 a second with its spikes while calm, and does a lost site still make accepted trades expire at 60,000?
+
+The machines were new again, and lost more to other tenants: 9% on average, and up to 56%.
+
+**`full-spikes --rate 100000 --seconds 120` settled 100.00% of the ideal count, with every check held.** Its p50 was 684 ms and its p99 1,641, so it misses 1 s. 389 sides were refused, all in the first 20 s, and no accepted trade expired.
+
+**The run at 60,000 with north cut off for 42 s failed:** 231 parties were told up to 5.7 s late. 32 accepted trades expired, 439,000 sides were refused, and 96% of the ideal count settled. Nothing was lost or half done.
+
+| | `58c030431` | `2754d6d7a` | The limit |
+|---|---|---|---|
+| 12 million trades with spikes to 182,000 | Not run | 121 s; p50 684 ms; p99 1,641 | 120 s; 70; 110 |
+| The cash root's loop, µs a trade | 5.8 | 4.2 | |
+| The depository's loop | 4.9 | 7.7 at its leader, and 3.8 at the far follower | |
+| Without north, the first 20 s: p50 | 4.2 to 6.3 s | 1.8 s | 0.36 s |
+| Then: p50; p99 | 1.5 s; never | 1.2 to 1.7 s; 4.6 s at best | 0.36; 0.56 s |
+
+| Phase | Half of the ledgers | 90% | The last | The long tail | Why the last were last |
+|---|---|---|---|---|---|
+| 91,000 a second | 0.7 s | 0.9 s | 1.3 s | 0.4 s | Small ledgers; not traced |
+| A spike to 182,000 | 1.1 s | 1.2 s | 1.9 s | 0.7 s | The deepest routes |
+| 2 s after the cut | 7.1 s | 10.2 s | 17.9 s | 7.7 s | A backlog from before the cut, and robbed machines |
+| 20 s after the cut | 5.6 s | 6.8 s | 9.2 s | 2.5 s | Refused sides that tried again |
+
+| Share of the 512 cores' time, % | 100,000 with spikes | 60,000 without north |
+|---|---|---|
+| Computing; in the kernel | 31; 20 | 25; 16 |
+| Of those two, in the tunnels | 7 | 6 |
+| Waiting for a disk; stolen | 2; 9 | 1; 10 |
+| Idle | 38 | 48, of which north is 33 |
+| Replicas' threads: cores that ran; that waited | 149; 176 | 117; 259 |
+
+- **A robbed root stalled everybody for 15 s before the cut.** The depository's leader lost 56% of its machine, held work for up to 4.5 s, and was slow to give up its lead. Staying put, which cured the herds, costs this.
+- **The late parties that were printed were on one robbed machine.** It was full, lost 30 to 48% to other tenants, and had just won both ledgers' elections. Their turns took up to 1.2 s. Small leaves run at a lower priority, which may have starved them further, and gained nothing that we could measure.
+- The depository's leader took twice its follower's time on a machine with little stolen. We have not traced that.
+
+## What stands in the way
+
+| Aim | What holds it | The measurement |
+|---|---|---|
+| A p99 of 1 s at 100,000 with spikes | The calm wait uses most of the second | Between spikes the p99 was 870 to 960 ms, and a spike added 300 |
+| A shorter calm wait | Each entry wakes four cold processes, on machines that they nearly fill | Shorter beats made it longer |
+| A p99 of 1 s without a site | 25 commits of 20 ms take 500 ms, and the two sites that are left are 80% full | A hub's commit took 57 ms |
+| Nobody late | A leader on a full and robbed machine keeps its lead for seconds | The two cases above |
+
+So the typical trade takes about ten times the limit when calm, and four times without a site. The next gains must come from fewer wakings for each entry, and from leaving a starved machine within a second without starting herds again.

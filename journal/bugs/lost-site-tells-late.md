@@ -17,7 +17,8 @@ It is not known. The run's outcomes were not kept, so we cannot say whether they
 Look first at the client's event stream, which had to move to the new leader just then, and at the link from the bank.
 
 On 128 machines at 60,000 a second it [happened again](../steady-leaders.md): 142 parties at two institutions, up to 5 s late. Each had lost its leader and its keeper, and had a new leader within about 0.3 s. Then its client heard no event for 9 to 12 s.
-The next such run, with leaders spread evenly, told nobody late. One run does not show that it is mended.
+The next such run, with leaders spread evenly, told nobody late. The one after that, at `2754d6d7a`, [told 231 late](../where-the-time-goes.md#at-2754d6d7a), some by over 5 s.
+The five that were printed were at two institutions whose new leaders shared one machine. It was full, and lost 30 to 48% of its time to other tenants. Their turns took up to 1.2 s. One gave up its lead after 7 s, and the other's only follower was as starved as it was.
 
 ## Test
 
