@@ -1,5 +1,14 @@
 package org.tidewater.ledger;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Cutoff;
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Secret;
+import org.tidewater.ledger.command.Settlement;
+import org.tidewater.protocol.value.Via;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
@@ -224,6 +233,24 @@ class DividendRebuildTest extends ActionFixture {
         .isEqualTo(new Balances.Refused(Refusal.PROCEEDS_TO_COME));
     net.release();
     assertThat(held("alpha", null, VOUCHER)).isEqualTo(370);
+  }
+
+  @Test
+  @ExpectedToFail(value = "liars-take-unpaid-vouchers", withExceptions = AssertionError.class)
+  void twoChildrenCannotMakeVouchersThatAnotherIsOwed() {
+    announce();
+    passUntil(recordMillis + 5_000);
+    Secret secret = net.drawSecret();
+    Attempt attempt = new Attempt(secret.hash(), new Cutoff(net.nowMillis + 2_000));
+    Leg leg = new Leg(VOUCHER, new Amount(300));
+    Settlement paid = new Settlement(attempt, secret, Kind.TRANSFER, Direction.OUT, leg);
+    lies.put("cust2", _ -> List.of(new Testimony.Posted(1_000, paid, Via.NONE, Seal.NONE)));
+    lies.put(
+        "payer", _ -> List.of(new Testimony.Posted(1_000, paid.opposite(), Via.NONE, Seal.NONE)));
+
+    rebuild("M");
+
+    assertThat(omnibus("M", "payer", VOUCHER)).isZero();
   }
 
   @Test
