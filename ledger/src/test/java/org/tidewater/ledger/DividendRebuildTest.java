@@ -1,14 +1,5 @@
 package org.tidewater.ledger;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.tidewater.protocol.value.Attempt;
-import org.tidewater.protocol.value.Cutoff;
-import org.tidewater.protocol.value.Kind;
-import org.tidewater.protocol.value.Leg;
-import org.tidewater.protocol.value.Secret;
-import org.tidewater.ledger.command.Settlement;
-import org.tidewater.protocol.value.Via;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
@@ -22,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Clearing;
@@ -30,6 +22,7 @@ import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.view.ActionView;
@@ -38,10 +31,16 @@ import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.ActionStage;
 import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Seal;
+import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Via;
 
 /** Ledgers go back from every step of a dividend to every earlier one. */
 class DividendRebuildTest extends ActionFixture {
