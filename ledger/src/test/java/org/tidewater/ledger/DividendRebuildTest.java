@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Clearing;
@@ -21,6 +22,7 @@ import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.view.ActionView;
@@ -29,10 +31,16 @@ import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.ActionStage;
 import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Attempt;
+import org.tidewater.protocol.value.Cutoff;
 import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Seal;
+import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Via;
 
 /** Ledgers go back from every step of a dividend to every earlier one. */
 class DividendRebuildTest extends ActionFixture {
@@ -224,6 +232,24 @@ class DividendRebuildTest extends ActionFixture {
         .isEqualTo(new Balances.Refused(Refusal.PROCEEDS_TO_COME));
     net.release();
     assertThat(held("alpha", null, VOUCHER)).isEqualTo(370);
+  }
+
+  @Test
+  @ExpectedToFail(value = "liars-take-unpaid-vouchers", withExceptions = AssertionError.class)
+  void twoChildrenCannotMakeVouchersThatAnotherIsOwed() {
+    announce();
+    passUntil(recordMillis + 5_000);
+    Secret secret = net.drawSecret();
+    Attempt attempt = new Attempt(secret.hash(), new Cutoff(net.nowMillis + 2_000));
+    Leg leg = new Leg(VOUCHER, new Amount(300));
+    Settlement paid = new Settlement(attempt, secret, Kind.TRANSFER, Direction.OUT, leg);
+    lies.put("cust2", _ -> List.of(new Testimony.Posted(1_000, paid, Via.NONE, Seal.NONE)));
+    lies.put(
+        "payer", _ -> List.of(new Testimony.Posted(1_000, paid.opposite(), Via.NONE, Seal.NONE)));
+
+    rebuild("M");
+
+    assertThat(omnibus("M", "payer", VOUCHER)).isZero();
   }
 
   @Test
