@@ -112,6 +112,11 @@ final class ClientCalls {
     }
 
     @Override
+    public boolean isFullOnlyInAFlood() {
+      return submissions.isFullOnlyInAFlood();
+    }
+
+    @Override
     public void catchUp(Consumer<Answer<List<Result>>> done) {
       readFresh(
           Set.of(),

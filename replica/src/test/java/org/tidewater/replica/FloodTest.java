@@ -91,6 +91,22 @@ class FloodTest {
         .hasExactlyElementsOfTypes(Result.Refused.class, Result.Accepted.class);
   }
 
+  @Test
+  void aShortBacklogThatWasFullIsNoFloodAndCostsALaterSaleNothing() {
+    Rig network = Orders.funded(Rig.network(1));
+    Command.Request urgent = Orders.sale(network, "urgent");
+    network.run(48_000);
+    Machine seller = network.leader(Rig.SELLER);
+    int few = Rig.SMALL.backlogRequests();
+    seller.replica().submit(Collections.nCopies(few, Orders.open("main")), _ -> {});
+    assertThat(network.submit(seller, Orders.sale(network, "other")))
+        .isEqualTo(Rig.failed(Failure.OVERLOADED));
+    network.run(2_000);
+
+    assertThat(Rig.valueOf(network.submit(seller, urgent)))
+        .hasExactlyElementsOfTypes(Result.Accepted.class);
+  }
+
   private boolean hasActed(int batch) {
     return Orders.has(leader.replica().inspect(), batch + "-0");
   }

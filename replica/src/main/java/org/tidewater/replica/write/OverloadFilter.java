@@ -31,6 +31,9 @@ public final class OverloadFilter {
 
     long nowMillis();
 
+    /** Whether a batch that finds no room in the backlog shows that very many are waiting. */
+    boolean isFullOnlyInAFlood();
+
     void log(
         List<? extends Command.Request> requests,
         BooleanSupplier awaited,
@@ -84,15 +87,21 @@ public final class OverloadFilter {
               awaited,
               answer -> {
                 tradesAhead -= trades;
+                long waitedMillis = group.nowMillis() - sentMillis;
                 if (trades > 0 && timesTheHost(answer)) {
-                  hostWait.note(place, group.nowMillis() - sentMillis);
+                  hostWait.note(place, waitedMillis);
                 }
-                if (trades > 0 && answer.equals(new Answer.Failed<>(Failure.OVERLOADED))) {
+                if (trades > 0 && showsAFlood(answer, waitedMillis)) {
                   refusedMillis = wallMillis;
                 }
                 answered.accept(answer);
               });
         });
+  }
+
+  private boolean showsAFlood(Answer<List<Result>> answer, long waitedMillis) {
+    return answer.equals(new Answer.Failed<>(Failure.OVERLOADED))
+        && (waitedMillis > Pacer.Ahead.LONG_MILLIS || group.isFullOnlyInAFlood());
   }
 
   /** Any other failure tells how long this replica was cut off, and nothing of a queue. */

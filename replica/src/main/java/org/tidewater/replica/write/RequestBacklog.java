@@ -36,6 +36,11 @@ final class RequestBacklog {
     return count > LONG_REQUESTS;
   }
 
+  /** One with a low limit is filled by any outage, however light the load. */
+  boolean isFullOnlyInAFlood() {
+    return isLong() || maxRequests > LONG_REQUESTS;
+  }
+
   int count() {
     return count;
   }

@@ -93,6 +93,10 @@ public final class Submissions implements GroupMember.Listener {
     return backlog.isLong() ? nowMillis - calls.oldest().addedMillis : 0;
   }
 
+  public boolean isFullOnlyInAFlood() {
+    return backlog.isFullOnlyInAFlood();
+  }
+
   public int backlog() {
     return backlog.count();
   }
