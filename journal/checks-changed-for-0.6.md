@@ -129,7 +129,7 @@ Every other verdict is from reading alone. No other replaced script was seen to 
 
 ## The smaller core
 
-A third model read the diff from `eecf645c` to `2754d6d7`, which also brought parts, dividends and reallocation. It wrote none of those changes. No test class was deleted, and `trade-budget.txt` did not change.
+A third model read the diff from `eecf645c` to `96ea94e5`, which also brought parts, dividends and reallocation. It wrote none of those changes. No test class was deleted, and `trade-budget.txt` did not change.
 
 ### Weaker, and put back
 
@@ -146,10 +146,10 @@ A third model read the diff from `eecf645c` to `2754d6d7`, which also brought pa
 
 | Guard | What it lets through | Remedy |
 |---|---|---|
-| A rebuild's test that a payer can pay | It was dropped for vouchers. Two children that invented a transfer gave one of them 1,000,000 vouchers, though no action had been announced. The same lie in shares gave nothing | Open |
+| A rebuild's test that a payer can pay | It was dropped for vouchers. Two children that invented a transfer gave one of them 1,000,000 vouchers, though no action had been announced. The same lie in shares gave nothing | Half done in `8e9eafdf`. The gain is now bounded by what is left to pay, which is [an open bug](bugs/liars-take-unpaid-vouchers.md) |
 | Rule 12, and the comparison that ends a rebuild | They leave vouchers out. Rule 12 does so for good on a link that has once been restarted, so a later difference there raises no alarm | Leave them out only until the proceeds have been credited again |
 | Checksums of postings | Those that wait for [their thread](threads-under-one-log.md) have none, for up to 32 entries and four batches. They used to have none only within a command | Damage there reaches one replica's page. A quiet ledger's last few can wait for long, so write them when it falls idle |
-| Privacy of an institution's own work | [Whether a leader is working](steady-leaders.md) goes by all its entries, moves among them. That decides when it hands over, which its parent sees | Count only entries with a parent's messages |
+| Privacy of an institution's own work | [Whether a leader is working](steady-leaders.md) went by all its entries, moves among them. That decides when it hands over, which its parent sees | Mended in `252b1103`, with `WorkingInstitutionTest`. Only a parent's messages count |
 
 ### The check sees less
 
@@ -167,11 +167,15 @@ A third model read the diff from `eecf645c` to `2754d6d7`, which also brought pa
 |---|---|---|
 | `ConsoleViewsTest`'s overdue trades | As strict | The test was wrong. The manual says that a fresh look-up of a trade whose cash is booked says `settled`. Each branch now also forbids the other's words, and the test still ends only on an undecided lock |
 | `ShortTrades`, `Dividends` and `Rolls` wait for recovery | As strict | Seeds 5092, 5121 and 134 were judged before a parent that had just come back could be asked again, which takes up to 300 ms. These stages now wait as `SeedRun` and `LateCopies` always have, for 1.5 s once the groups are whole |
-| `LoadModel` | As strict | It feeds the rule a host's wait, as the product does. No load, seed or capacity changed, and every case of the overload tests is still there |
+| `LoadModel` | As strict | It feeds the rule a host's wait, as the product does, though no longer the age of a long backlog. No load, seed or capacity changed, and every case of the overload tests is still there |
 | `bench`'s audit with `--no-ids` | As strict | The check was wrong, since such a seller may settle with another trade's buyer on equal terms. Those are counted together, and each balance follows its own side's answers. Other pairings are judged as before |
 | `RebuildSweepsTest`, and `RebuildTest`'s heap | As strict | They measure the largest entry, and an institution. The ratio is the same, hubs and roots have a test that passes, and what is open is expected to fail |
 | `RebuildJudge`, `NightShift` and `LostBooks` with dividends | As strict | The excuses apply only in the new stages, where `DividendJudge` takes those assets. Suspense must be empty at the end |
 | `DurabilityJudge`, `Omnibuses`, `TestNetwork`, `EditionsTest`, `OldBooksRefusalsTest` | Stricter | New demands, and one expected failure now passes |
+| `WriteTest`'s backlogs, and `ClientCommandsTest`'s pause | Unchanged | They failed, and the product was mended |
+| `DividendsTest` | As strict | Its record time is 45 s away and not 20, since a starved depository got the announcement with under 14 s left and rightly refused it. No assertion changed |
+| `SwitchTest`'s first level | As strict | It intercepts the first question by its new number, and demands the same |
+| `Registrars` | Stricter | Operators now mistype positions, since no seed had drawn a correction |
 | `DuesTest`, `PaceTest` | As strict | Each follows a constant that moved, and demands the same of it |
 | `MachinePlacementTest`'s keepers | The rule is gone | A busy leaf's keeper [may now be distant](placement.md#where-keepers-go), which costs its trades 60 ms. All else is still demanded |
 | `ListedLeadersTest`'s wait, and `LogSentOnceTest`'s ratios | New | The first follows its rule. The second still tells one copy from two |
