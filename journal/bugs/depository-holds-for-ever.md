@@ -1,4 +1,4 @@
-# A rebuilt depository holds trades that the cash root does not
+# A rebuilt depository held trades that the cash root did not
 
 ## Found by
 
@@ -10,8 +10,12 @@ Long after a wide loss, the depository still listed five trades as held, with no
 
 ## Cause
 
-This seed has not been traced. Another with the same symptom came from a `HOLD` that crossed the depository's proof of the trade, after both roots were rebuilt from backups of different ages. That case is mended, and had nothing to do with dividends.
+Both roots were rebuilt from backups of different ages. The cash root repeated `HOLD` for a trade just as the depository sent its proof of it. The cash root took the proof and said no more, while the depository took the `HOLD` as news. Dividends play no part.
+
+## Fix
+
+The first fix had the depository ignore a `HOLD` for a trade that it had ended. But it forgets those once it waits for nobody, which this seed showed. The cash root now also answers each such proof with `RELEASE`.
 
 ## Test
 
-There is none for this case. `RebuildLateWordsTest.aHoldThatCrossesTheDepositorysProofLeavesNothingHeld` has the mended one.
+`RebuildLateWordsTest.aHoldThatCrossesTheDepositorysProofLeavesNothingHeld` has the first case. Only the seed has shown the second.

@@ -314,6 +314,10 @@ final class LooseEnds {
           new Testimony.Decided(
               position, new Message.Decided(decided.attempt(), decided.secret())));
       evidence.undecided.remove(decided.attempt());
+      if (context.config().role() == Role.CENTRAL_BANK) {
+        // It ends a HOLD that has crossed this proof. The depository has no lock left to refund.
+        sender.send(new Message.Release(decided.attempt()));
+      }
     } else if (!(message instanceof Message.Release release
         && evidence.undecided.remove(release.attempt()))) {
       return false;
