@@ -158,14 +158,15 @@ public final class Orders {
     }
     Split securities = order.securities();
     Split cash = order.cash();
-    boolean isTradeByName = order.byName() != null && securities != null && cash != null;
-    if (request.leastPart() == null) {
-      return isTradeByName
+        if (request.leastPart() == null) {
+      return order.byName() != null && securities != null && cash != null
           ? order.remarked(order.remarks().splitting(new PartRule(null, true)))
           : order;
     } else if (isWhole) {
       throw Fields.invalid("least_part", "an instruction has either this or whole");
-    } else if (!isTradeByName
+    } else if (order.byName() == null
+        || securities == null
+        || cash == null
         || securities.allocations().size() > 1
         || cash.allocations().size() > 1) {
       throw Fields.invalid(
