@@ -158,7 +158,7 @@ public final class Orders {
     }
     Split securities = order.securities();
     Split cash = order.cash();
-        if (request.leastPart() == null) {
+    if (request.leastPart() == null) {
       return order.byName() != null && securities != null && cash != null
           ? order.remarked(order.remarks().splitting(new PartRule(null, true)))
           : order;
