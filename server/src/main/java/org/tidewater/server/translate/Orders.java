@@ -158,21 +158,20 @@ public final class Orders {
     }
     Split securities = order.securities();
     Split cash = order.cash();
+    boolean isTradeByName = order.byName() != null && securities != null && cash != null;
     if (request.leastPart() == null) {
-      return order.byName() != null && securities != null && cash != null
+      return isTradeByName
           ? order.remarked(order.remarks().splitting(new PartRule(null, true)))
           : order;
     } else if (isWhole) {
       throw Fields.invalid("least_part", "an instruction has either this or whole");
-    } else if (order.byName() == null
-        || securities == null
-        || cash == null
-        || securities.allocations().size() > 1
-        || cash.allocations().size() > 1) {
+    } else if (!isTradeByName
+        || requireNonNull(securities).allocations().size() > 1
+        || requireNonNull(cash).allocations().size() > 1) {
       throw Fields.invalid(
           "least_part", "this is only for a trade by name, with one account on each leg");
     }
-    Asset asset = securities.asset();
+    Asset asset = requireNonNull(securities).asset();
     Leg least =
         Fields.required(
             "least_part", request.leastPart(), text -> new Leg(asset, Decimals.parse(asset, text)));
