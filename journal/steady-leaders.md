@@ -15,7 +15,7 @@ The figures are from two runs of `full-spikes` at 60,000 trades a second on 128 
 | p50 at the return | 4 to 5 s | 2.3 s at worst, and under 1 s after 20 s |
 | p99 within 1 s | Never, in the cut | Never in the cut, and about a minute after the return |
 
-**The aim of a p99 within 1 s is missed, by far.** Nothing under "Since those runs" has been measured on separate machines.
+**The aim of a p99 within 1 s is missed, by far.** [A third run](where-the-time-goes.md#at-2754d6d7a) had the changes under "Since those runs", among others. In its cut, leaders changed about once a second once the elections were over, and one re-elected itself, where 27 had. But it told 231 parties late.
 
 ## Where the time goes
 
@@ -49,6 +49,7 @@ With five real ledgers on four full cores, packets fell by 30% and wakings by 24
 
 ## Left to do
 
+- **Staying put has a price.** In the third run a root kept its lead on a machine that lost 56% of its time, and stalled everybody for 15 s. Stolen time is read every 5 s and must last for 6 to 24 s more. A leader should leave at once when its own work queues, and its follower's does not.
 - A keeper that has been away is sent its ledger's history again, unpaced.
 - Keepers take about an eighth of all processor time, with three threads to wake for each sync.
-- Small leaves and their keepers run at a niceness of 5. [No gain has been measured.](where-the-time-goes.md)
+- Small leaves and their keepers run at a niceness of 5. [No gain has been measured](where-the-time-goes.md), and it may starve them further on a robbed machine.
