@@ -52,6 +52,7 @@ A trade never resumes after a loss, since [nothing that was open does](epochs.md
 
 - **Replicas diverged** in 2 of 62 seeds. An offer read a row's blockers before they were brought up to date, and a restored replica has fresher ones. It now looks after that.
 - **A part whose other leg a root had lost** stayed half found in 4 of 100 seeds. A root learns a lost amount only from those who seek it by hash, and parts were sought by mark. Now the leg that is found gives the size of the other. Cash gives a first part's size only to the seller, and only if one size fits. Otherwise an operator states it, and the root ignores the quantity that was sought. An estimate would have been booked on a plain `decide --as settled`.
+- The simulated operator once ruled on a lost amount when only the buyer had claimed, against the runbook, and so booked the buyer's figure. Seeds that lose the cash root now give both sides one amount, so they do not cross that loss with a tolerance.
 - We assumed that the last answer of a match wakes the issuer. It does not, so a row that awaits it keeps the timer for its offer.
 - 0.5.0 took `NPAR` and kept nothing of it. So instructions that are open at the upgrade stay whole.
 

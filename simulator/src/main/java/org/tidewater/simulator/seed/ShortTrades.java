@@ -88,6 +88,7 @@ final class ShortTrades {
 
   /** By these a buyer expects enough to finish paying. Nobody pays them. */
   private final List<Paper> receipts = new ArrayList<>();
+  private boolean amountsMayDiffer = true;
 
   private int day;
 
@@ -138,7 +139,9 @@ final class ShortTrades {
 
   /** One party or more goes back to a backup, and perhaps ledgers above them too. */
   void runThroughALoss() {
-    simulation.oracle().transcript().stop();
+        simulation.oracle().transcript().stop();
+    // These operators rule on a lost amount before the seller has claimed, and so take the buyer's.
+    amountsMayDiffer = dice.fork("tolerance").percent(40);
     open(false);
     trades.forEach(trade -> instruct(trade, _ -> {}));
     List<LedgerName> victims = new ArrayList<>(dice.shuffled(firms).subList(0, dice.between(1, 3)));
@@ -146,7 +149,8 @@ final class ShortTrades {
     cluster.topology().names().stream()
         .filter(one -> !firms.contains(one) && dice.percent(percent))
         .forEach(victims::add);
-    Map<LedgerName, byte[]> backups = new LinkedHashMap<>();
+        victims.removeIf(one -> amountsMayDiffer && one.equals(cluster.topology().root(Tree.CASH)));
+Map<LedgerName, byte[]> backups = new LinkedHashMap<>();
     for (LedgerName victim : dice.shuffled(victims)) {
       simulation.runFor(dice.nextInt(START_MILLIS / victims.size()));
       backups.put(victim, simulation.backUp(victim));
@@ -183,7 +187,7 @@ final class ShortTrades {
     if (!cluster.isWhole()) {
       return;
     }
-    LedgerName cashRoot = cluster.topology().route(firms.getFirst(), Tree.CASH).getLast();
+    LedgerName cashRoot = cluster.topology().root(Tree.CASH);
     cluster.books(cashRoot).rebuild().held().stream()
         .filter(held -> held.isSought() && held.saidSettled() && held.direction() == Direction.IN)
         .forEach(held -> trail.operate(cashRoot, new Clearing.Decide(held.hash(), true)));
@@ -235,7 +239,12 @@ final class ShortTrades {
     simulation.runUntil("the accounts are funded", trail::isAnswered);
   }
 
-  private static AccountPath accountOf(LedgerName firm, int number) {
+    private int asTheBuyerHasIt(int amount) {
+    int difference = dice.percent(30) ? dice.between(-2, 150) : 0;
+    return amountsMayDiffer ? amount + difference : amount;
+  }
+
+private static AccountPath accountOf(LedgerName firm, int number) {
     return new AccountPath(ClientHistory.marker(firm) + "short" + number);
   }
 
@@ -272,7 +281,7 @@ final class ShortTrades {
                   Split.of(SHARES, new Amount(quantity), account),
                   Split.of(
                       CASH,
-                      new Amount(amount + (!sells && dice.percent(30) ? dice.between(-2, 150) : 0)),
+                      new Amount(sells ? amount : asTheBuyerHasIt(amount)),
                       account),
                   deadline,
                   Scope.NETWORK,
