@@ -28,7 +28,6 @@ import org.tidewater.protocol.value.Tree;
  */
 public final class StartGate {
   private final Context context;
-  private final InstructionTable table;
   private final Function<Tree, Relay> relays;
   private final Driver driver;
   private final CrowdedOut noRoomInSecurities;
@@ -56,7 +55,6 @@ public final class StartGate {
       Pacer pacer,
       Driver driver) {
     this.context = context;
-    this.table = table;
     this.relays = relays;
     this.driver = driver;
     this.withdraw = driver::withdraw;

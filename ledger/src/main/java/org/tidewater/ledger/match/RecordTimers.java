@@ -44,7 +44,7 @@ final class RecordTimers {
       lowerBounds();
       started = started.length == 0 ? new long[MOST_STARTED * WIDTH] : started;
     }
-    started[startedWords + GROUP] = record.slot() >>> GROUP_BITS;
+    started[startedWords + GROUP] = Integer.toUnsignedLong(record.slot()) >>> GROUP_BITS;
     started[startedWords + MILLIS] = millis;
     started[startedWords + SERIAL] = record.serial();
     startedWords += WIDTH;

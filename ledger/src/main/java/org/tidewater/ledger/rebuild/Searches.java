@@ -260,7 +260,7 @@ public final class Searches {
     if (under(seek.hash()).stream()
         .anyMatch(one ->
             one.asker().equals(asker)
-                && (isOwn(one) && !Vouchers.isOne(seek.leg().asset())
+                && ((isOwn(one) && !Vouchers.isOne(seek.leg().asset()))
                     ? keyOf(one.seek()).equals(keyOf(seek))
                     : one.seek().equals(seek)))) {
       return;
