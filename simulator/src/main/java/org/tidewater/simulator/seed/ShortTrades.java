@@ -88,6 +88,7 @@ final class ShortTrades {
 
   /** By these a buyer expects enough to finish paying. Nobody pays them. */
   private final List<Paper> receipts = new ArrayList<>();
+
   private boolean amountsMayDiffer = true;
 
   private int day;
@@ -139,7 +140,7 @@ final class ShortTrades {
 
   /** One party or more goes back to a backup, and perhaps ledgers above them too. */
   void runThroughALoss() {
-        simulation.oracle().transcript().stop();
+    simulation.oracle().transcript().stop();
     // These operators rule on a lost amount before the seller has claimed, and so take the buyer's.
     amountsMayDiffer = dice.fork("tolerance").percent(40);
     open(false);
@@ -149,8 +150,8 @@ final class ShortTrades {
     cluster.topology().names().stream()
         .filter(one -> !firms.contains(one) && dice.percent(percent))
         .forEach(victims::add);
-        victims.removeIf(one -> amountsMayDiffer && one.equals(cluster.topology().root(Tree.CASH)));
-Map<LedgerName, byte[]> backups = new LinkedHashMap<>();
+    victims.removeIf(one -> amountsMayDiffer && one.equals(cluster.topology().root(Tree.CASH)));
+    Map<LedgerName, byte[]> backups = new LinkedHashMap<>();
     for (LedgerName victim : dice.shuffled(victims)) {
       simulation.runFor(dice.nextInt(START_MILLIS / victims.size()));
       backups.put(victim, simulation.backUp(victim));
@@ -239,12 +240,12 @@ Map<LedgerName, byte[]> backups = new LinkedHashMap<>();
     simulation.runUntil("the accounts are funded", trail::isAnswered);
   }
 
-    private int asTheBuyerHasIt(int amount) {
+  private int asTheBuyerHasIt(int amount) {
     int difference = dice.percent(30) ? dice.between(-2, 150) : 0;
     return amountsMayDiffer ? amount + difference : amount;
   }
 
-private static AccountPath accountOf(LedgerName firm, int number) {
+  private static AccountPath accountOf(LedgerName firm, int number) {
     return new AccountPath(ClientHistory.marker(firm) + "short" + number);
   }
 
@@ -279,10 +280,7 @@ private static AccountPath accountOf(LedgerName firm, int number) {
           new Order.Settle(
                   sells ? Side.DELIVER : Side.RECEIVE,
                   Split.of(SHARES, new Amount(quantity), account),
-                  Split.of(
-                      CASH,
-                      new Amount(sells ? amount : asTheBuyerHasIt(amount)),
-                      account),
+                  Split.of(CASH, new Amount(sells ? amount : asTheBuyerHasIt(amount)), account),
                   deadline,
                   Scope.NETWORK,
                   0,
