@@ -61,3 +61,20 @@ The same machine and method, with `workload full w --seed 5530 --seconds 30` and
 
 Every run settled the ideal count, every check held, and nobody was told late. The first run of `6aef3980` waited 314 core-seconds for its host, and does not compare.
 The p99 is within 1 s, and misses the aim of 500 ms. The compilers took over five cores in each run of the later build, most likely for the processes that had restarted.
+
+## After the work on separate machines
+
+`6aef3980` and `8e9f676d7` took turns on one 32-core machine, with `workload full w --seed 10193 --rate 30000 --seconds 30` and `bench --by-name`. Every check held in all six runs.
+
+| Run | Build | Wait for the host, core-seconds | Settled, % of the ideal count | Accepted and expired | p50; p99, ms | The servers' CPU a trade, µs |
+|---|---|---|---|---|---|---|
+| 1 | `6aef3980` | 111 | 77 | 1 | 3,870; never | 1,413 |
+| 2 | `8e9f676d7` | 50 | 95 | 0 | 1,311; never | 865 |
+| 3 | `6aef3980` | 26 | 100 | 0 | 1,348; 4,112 | 973 |
+| 4 | `8e9f676d7` | 8 | 100 | 0 | 427; 2,804 | 748 |
+| 5 | `6aef3980` | 25 | 88 | 11 | 2,148; never | 1,268 |
+| 6 | `8e9f676d7` | 7 | 91 | 0 | 1,509; never | 855 |
+
+Runs 3 and 4 are the only pair in which both settled everything. There a trade was 23% cheaper, but the old build also waited longer for its host. **Neither build holds 30,000 a second within 1 s.**
+
+The later build's p99 was 550 to 830 ms for the first 10 to 15 s of every run, and then leapt, with 9 to 11 cores idle. That leap is still not traced, and is the next thing to find on one machine.
