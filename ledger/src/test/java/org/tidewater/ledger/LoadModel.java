@@ -103,6 +103,10 @@ final class LoadModel {
 
   private static final int CHUNK = 8;
   private static final int SYNCS_A_COMMIT = 3;
+
+  /** Before its deadline. A calm ledger would take a later side, which could hardly settle. */
+  private static final long LAST_RETRY_MILLIS = 7_750;
+
   private static final long STALL_MILLIS = 2_000;
 
   final List<Trade> trades = new ArrayList<>();
@@ -123,6 +127,7 @@ final class LoadModel {
   private final Map<String, Integer> tradesAhead = new HashMap<>();
   private final Map<Reference, Trade> byReference = new HashMap<>();
   private final Map<String, List<Unsent>> unsent = new LinkedHashMap<>();
+  private final SortedMap<Long, List<Runnable>> late = new TreeMap<>();
   private long nextBeatMillis;
   private final List<Runnable> shuffled = new ArrayList<>();
   private final Map<Attempt, Long> openedMillis = new HashMap<>();
@@ -153,6 +158,12 @@ final class LoadModel {
 
   /** Of every hundred purchases by name, so many are for a cent more than their sales. */
   int buyersWhoRoundUp;
+
+  /** Of every hundred sides by name, so many first come at any time of their term, as retries do. */
+  int lateSides;
+
+  /** How many sales with no buyer their ledgers have taken. */
+  int salesWithNoBuyer;
 
   private int offered;
   private boolean byName;
@@ -336,9 +347,7 @@ final class LoadModel {
     boolean lacksId = buyersWithNoId > 0 && random.nextInt(100) < buyersWithNoId;
     ByName id = new ByName(hasCommonIds ? new CommonId("t" + byReference.size()) : null, 0, 0, 0);
     String buyer = trade.buyer.isEmpty() ? trade.seller.equals("i0") ? "i1" : "i0" : trade.buyer;
-    unsent
-        .get(trade.seller)
-        .add(unsent(trade, sale.named(new PartyNames(null, new PartyName(buyer), id))));
+    sendSoon(trade.seller, unsent(trade, sale.named(new PartyNames(null, new PartyName(buyer), id))));
     if (!trade.buyer.isEmpty()) {
       Order.Settle purchase =
           new Order.Settle(
@@ -354,9 +363,18 @@ final class LoadModel {
               .deferred(sale.date().encodedMillis(), false)
               .named(
                   new PartyNames(null, new PartyName(trade.seller), lacksId ? ByName.PLAIN : id));
-      unsent.get(buyer).add(unsent(trade, purchase));
+      sendSoon(buyer, unsent(trade, purchase));
     }
     return trade;
+  }
+
+  private void sendSoon(String ledger, Unsent side) {
+    if (lateSides > 0 && random.nextInt(100) < lateSides) {
+      late.computeIfAbsent(now() + random.nextLong(termMillis - LAST_RETRY_MILLIS), _ -> new ArrayList<>())
+          .add(() -> unsent.get(ledger).add(side));
+    } else {
+      unsent.get(ledger).add(side);
+    }
   }
 
   /** Stops one ledger while trades are offered. Its neighbours notice as real ones would. */
@@ -488,6 +506,7 @@ final class LoadModel {
       putOff(name, one);
       return;
     }
+    salesWithNoBuyer += trade.buyer.isEmpty() ? 1 : 0;
     trade.isSold |= one.order().holdsSecret();
     trade.isBought |= !one.order().holdsSecret();
     if (!byName && !trade.isBought && !trade.buyer.isEmpty()) {
@@ -545,6 +564,8 @@ final class LoadModel {
 
   private void beat() {
     net.nowMillis += nextBeatMillis;
+    late.headMap(now()).values().forEach(sides -> sides.forEach(Runnable::run));
+    late.headMap(now()).clear();
     putOff.forEach(this::bringBack);
     while (!restingBuyers.isEmpty() && restingBuyers.element().retryMillis <= now()) {
       unsent.get(restingBuyers.element().trade.buyer).add(restingBuyers.remove());

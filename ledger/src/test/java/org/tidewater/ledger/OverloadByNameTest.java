@@ -2,7 +2,10 @@ package org.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -10,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.LoadModel.Bottleneck;
 import org.tidewater.ledger.LoadModel.Trade;
+import org.tidewater.ledger.command.Allegement;
 
 /**
  * The loads that {@link OverloadTest} sends only by ticket, with common ids and without. A trade
@@ -69,6 +73,59 @@ class OverloadByNameTest {
 
     assertNoneIsLostOrLate(model);
     assertThat(model.trades).allMatch(Trade::isSettled);
+  }
+
+  /** The outage was remembered as a queue for twice its length, and guesses stayed quiet. */
+  @ParameterizedTest
+  @ValueSource(ints = {9_000, 14_000, 19_000})
+  void everySaleWithNoBuyerIsAllegedWithinFifteenSecondsOfAnOutage(int outageMillis) {
+    LoadModel model = new LoadModel(2, Bottleneck.ALL_PROCESSORS, 2_000, 15).byName(true);
+    model.termMillis = 32_000;
+    model.offer(40, 3_000);
+    model.stall("cust0", 40, outageMillis);
+    long backMillis = model.net.nowMillis;
+    model.absentBuyers = 30;
+    Map<Long, Long> waits = new HashMap<>();
+    for (int second = 0; second < 40; second++) {
+      model.offer(second < 15 ? 40 : 0, 1_000);
+      for (String buyer : List.of("i0", "i1")) {
+        for (Allegement one : model.net.ledgers.get(buyer).allegements(0, 1_000)) {
+          long soldMillis = one.terms().deadline().epochMillis() - model.termMillis;
+          if (soldMillis >= backMillis) {
+            waits.put(one.terms().commonId(), one.receivedMillis() - soldMillis);
+          }
+        }
+      }
+    }
+
+    assertThat(Collections.max(waits.values())).isLessThan(15_000);
+    assertThat(waits).hasSizeGreaterThanOrEqualTo(model.salesWithNoBuyer);
+  }
+
+  /** A lost site: elections, and then commits so slow that their lag is that of an overload. */
+  @Test
+  void slowCommitsAfterElectionsRefuseNothingThatCanStillBeCarried() {
+    LoadModel model = loseASite(0);
+
+    assertNoneIsLostOrLate(model);
+    assertThat(model.trades).allMatch(Trade::isSettled);
+  }
+
+  @Test
+  void andLoseNoTradeWhoseSidesComeFarApart() {
+    assertNoneIsLostOrLate(loseASite(5));
+  }
+
+  private static LoadModel loseASite(int lateSides) {
+    LoadModel model = new LoadModel(12, Bottleneck.ALL_PROCESSORS, 700, 40).byName(true);
+    model.restsTogether = true;
+    model.termMillis = 25_000;
+    model.lateSides = lateSides;
+    model.offer(500, 8_000);
+    model.stallAll(500, 2_000);
+    model.slowCommits(5, 500, 25_000);
+    model.offer(500, 5_000);
+    return model;
   }
 
   @Test

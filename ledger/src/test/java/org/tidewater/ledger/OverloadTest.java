@@ -365,7 +365,6 @@ class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail(value = "near-miss-expires-in-lag", withExceptions = AssertionError.class)
   void evenIfAllDoWithDeadlinesFifteenSecondsAway() {
     assertThat(unsettledAfterStalls(15_000, model -> model.buyersWhoRoundUp = 100)).isZero();
   }

@@ -7,7 +7,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.replica.answer.Answer;
@@ -76,7 +75,6 @@ class FloodTest {
   }
 
   @Test
-  @ExpectedToFail(value = "overload-waits-longer", withExceptions = AssertionError.class)
   void andSoIsANewOneWithAsLittleTime() {
     Rig network = Orders.funded(Rig.network(1));
     Command.Request early = Orders.sale(network, "early");

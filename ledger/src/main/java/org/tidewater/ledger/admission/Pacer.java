@@ -3,10 +3,12 @@ package org.tidewater.ledger.admission;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.tidewater.ledger.admission.RefusalRule.Evidence;
 import org.tidewater.ledger.admission.RefusalRule.Meeting;
 import org.tidewater.ledger.admission.StartLine.Standing;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.TidyingPace;
@@ -39,19 +41,32 @@ public final class Pacer {
    * @param hostMillis how long a new one is expected to wait for its host
    * @param queuedMillis how long the oldest has waited, if so many wait that they are the cause
    * @param refusedMillis when the host last kept any out
+   * @param wasKeptOut whether an instruction may be one of those
    */
-  public record Ahead(int trades, long hostMillis, long queuedMillis, long refusedMillis) {
+  public record Ahead(
+      int trades,
+      long hostMillis,
+      long queuedMillis,
+      long refusedMillis,
+      Predicate<Command.Instruct> wasKeptOut) {
     /** From this wait for a host, some sides are refused. */
     public static final long LONG_MILLIS = RefusalRule.HOST_MILLIS;
 
     public static final Ahead NOTHING = new Ahead(0, 0);
 
     public Ahead(int trades, long hostMillis) {
-      this(trades, hostMillis, 0, 0);
+      this(trades, hostMillis, 0, 0, _ -> false);
     }
 
     public Ahead withOneMore() {
-      return new Ahead(trades + 1, hostMillis, queuedMillis, refusedMillis);
+      return new Ahead(trades + 1, hostMillis, queuedMillis, refusedMillis, wasKeptOut);
+    }
+
+    /** What the host has refused bears only on the retries. */
+    public Ahead of(Command.Instruct side) {
+      return refusedMillis == 0 || wasKeptOut.test(side)
+          ? this
+          : new Ahead(trades, hostMillis, queuedMillis, 0, wasKeptOut);
     }
 
     /** A flood may stand before the log for some time before any answer shows its wait. */
@@ -60,9 +75,13 @@ public final class Pacer {
     }
   }
 
-  /** How long an order's first note would wait for its pair's channel. */
-  public interface NoteWaits {
-    long millis(Order.Settle order, long nowMillis);
+  /** What matching knows of an order by name. */
+  public interface Notes {
+    /** How long its first note would wait for its pair's channel. */
+    long waitMillis(Order.Settle order, long nowMillis);
+
+    /** Whether its other side has stopped guessing, so that it would need notes after all. */
+    boolean isAlleged(Order.Settle order);
   }
 
   private static final class Lane {
@@ -97,7 +116,7 @@ public final class Pacer {
   private static final long COMMITS_A_TRADE = 16;
 
   /** Those that a queue has kept out may come back for this long after it. */
-  private static final long RETRIES_MILLIS = 20_000;
+  public static final long RETRIES_MILLIS = 20_000;
 
   /** With a queue of so many margins, whatever started would only lapse. */
   private static final long MOST_MARGINS_OF_LAG = 6;
@@ -106,7 +125,7 @@ public final class Pacer {
   private final InstructionTable table;
   private final Lag lag;
   private final Predicate<Route> isBlocked;
-  private final NoteWaits noteWaits;
+  private final Supplier<? extends Notes> notes;
   private final List<Lane> lanes;
   private final RefusalRule rule;
   private long advancedMillis;
@@ -125,11 +144,11 @@ public final class Pacer {
       InstructionTable table,
       Lag lag,
       Predicate<Tree> isCongested,
-      NoteWaits noteWaits) {
+      Supplier<? extends Notes> notes) {
     this.context = context;
     this.table = table;
     this.lag = lag;
-    this.noteWaits = noteWaits;
+    this.notes = notes;
     isBlocked =
         route ->
             (route != Route.CASH_TRANSFER && isCongested.test(Tree.SECURITIES))
@@ -191,14 +210,21 @@ public final class Pacer {
             Ranks.of(order),
             // Until one has gone to try the route, its lag may be that of an outage which is over.
             window.tries(nowMillis) + ahead.trades() > 0 ? lagMillis : 0,
-            Math.max(window.usualLagMillis(nowMillis), comingMillis),
+            Math.max(Math.min(window.usualLagMillis(nowMillis), window.peakLagMillis()), comingMillis),
             waitMillis(lane, order.deadline(), ahead, nowMillis),
             Math.max(reserveMillis, isOn ? 5 * COMMITS_A_TRADE * commitMillis / 4 : 0),
-            needsNotes ? noteWaits.millis(order, nowMillis) : 0,
-            ahead.hostMillis());
+            needsNotes ? notes.get().waitMillis(order, nowMillis) : 0,
+            ahead.hostMillis(),
+            window.slackPercent());
     long leftMillis = context.headroom().expiryMillis(order.scope(), order.deadline()) - nowMillis;
     // The ledger will say that it is too late, which a client that is in doubt needs to hear.
-    return leftMillis <= 0 || rule.admits(evidence, leftMillis);
+    if (leftMillis <= 0) {
+      return true;
+    }
+    return rule.admits(evidence, leftMillis)
+        && (meeting != Meeting.GUESSES
+            || leftMillis >= rule.byNotesMillis(evidence)
+            || !notes.get().isAlleged(order));
   }
 
   /** An urgent side counts all who are due soon, since it would take their time by passing them. */
@@ -220,7 +246,7 @@ public final class Pacer {
     long usualMillis = lane.window.usualLagMillis(advancedMillis);
     long waitMillis = lane.line.presses() ? lane.window.millisBehind(lane.line.size(), 0) : 0;
     Evidence evidence =
-        new Evidence(Meeting.GUESSES, row.rank(), 0, usualMillis, waitMillis, 0, 0, 0);
+        new Evidence(Meeting.GUESSES, row.rank(), 0, usualMillis, waitMillis, 0, 0, 0, 0);
     return 3 * RefusalRule.rankedMillis(evidence) / 2
         > context.ladder().expiryMillis(row.deadline()) - row.instructedMillis();
   }
@@ -267,9 +293,12 @@ public final class Pacer {
     }
     leave(row, false);
     Lane lane = lane(row.route());
-    if (row.number() != called && !mayStart(lane, row)) {
-      join(row);
-      return false;
+    if (row.number() != called) {
+      lane.window.came();
+      if (!mayStart(lane, row)) {
+        join(row);
+        return false;
+      }
     }
     lane.window.start();
     Standing.STARTED.give(row, context.nowMillis());
@@ -424,7 +453,7 @@ public final class Pacer {
       owedASecond = lane.line.countBefore(soonMillis) * 1_000 / withinMillis;
     }
     long ownMillis = Math.clamp(lagMillis - lane.standingMillis, 0, queueMillis);
-    lane.window.advance(nowMillis, lane.line, lagMillis, queueMillis, ownMillis, owedASecond);
+    lane.window.advance(nowMillis, lane.line, new Window.Reading(lagMillis, queueMillis, ownMillis, commitMillis, owedASecond, termMillis(lane)));
   }
 
   /** The first in line has a last call, unless the queue is so long that it would only lapse. */
@@ -438,6 +467,14 @@ public final class Pacer {
     return lag.queueMillis(lane.route) - commitMillis < MOST_MARGINS_OF_LAG * ladder.hopMillis()
         && leftMillis(lane)
             < Math.max(ladder.longestAttemptMillis() / 3, COMMITS_A_TRADE * commitMillis);
+  }
+
+  private long termMillis(Lane lane) {
+    if (lane.line.isEmpty()) {
+      return 0;
+    }
+    InstructionRow first = table.at(lane.line.first());
+    return context.ladder().expiryMillis(first.deadline()) - first.instructedMillis();
   }
 
   private long leftMillis(Lane lane) {

@@ -39,11 +39,12 @@ record RefusalRule(Ladder ladder) {
   /**
    * @param rank as {@link Ranks#of}
    * @param lagMillis its route's lag now
-   * @param usualLagMillis the mean of that while this ledger has been busy
+   * @param usualLagMillis the mean of that while this ledger has been busy, unless it has gone
    * @param waitMillis until it would be done, at the rate at which others have settled
    * @param reserveMillis what a late retry would need, since its counterparty has turned to notes
    * @param channelMillis how long its first note would wait for its pair's channel
    * @param hostMillis how long it would wait to be logged
+   * @param slackPercent how much of its {@link Slack} the route has
    */
   record Evidence(
       Meeting meeting,
@@ -53,7 +54,8 @@ record RefusalRule(Ladder ladder) {
       long waitMillis,
       long reserveMillis,
       long channelMillis,
-      long hostMillis) {}
+      long hostMillis,
+      long slackPercent) {}
 
   /**
    * A host gives up a whole batch that has waited 2 s for it, whatever its ranks. So the highest
@@ -86,10 +88,24 @@ record RefusalRule(Ladder ladder) {
    */
   static long rankedMillis(Evidence side) {
     Meeting meeting = side.meeting();
+    long freeLagMillis = FREE_LAG_MILLIS + Slack.LAG_MILLIS * side.slackPercent() / 100;
+    long freeWaitMillis = FREE_WAIT_MILLIS + Slack.WAIT_MILLIS * side.slackPercent() / 100;
     long delayMillis =
-        meeting.lags * Math.max(0, side.usualLagMillis() - FREE_LAG_MILLIS)
-            + Math.max(0, side.waitMillis() - FREE_WAIT_MILLIS) * meeting.percentOfWait / 150;
+        meeting.lags * Math.max(0, side.usualLagMillis() - freeLagMillis)
+            + Math.max(0, side.waitMillis() - freeWaitMillis) * meeting.percentOfWait / 150;
     return delayMillis + delayMillis * RANK_TIMES * side.rank() / Ranks.LIMIT;
+  }
+
+  /** Whether sides with this much time are refused even with all of the slack, or nearly all are. */
+  static boolean isOverload(long usualLagMillis, long waitMillis, long termMillis) {
+    Evidence highest =
+        new Evidence(Meeting.GUESSES, Ranks.LIMIT, 0, usualLagMillis, waitMillis, 0, 0, 0, 100);
+    return 10 * rankedMillis(highest) > 13 * termMillis || 5 * waitMillis > 2 * termMillis;
+  }
+
+  /** What a guess needs if its other side has given up. Notes double the way of an attempt. */
+  long byNotesMillis(Evidence side) {
+    return Math.clamp(2 * safeMillis(side), leastReserveMillis(), ladder.longestAttemptMillis());
   }
 
   /** A lag counts only up to a part of an attempt. Any longer one is a stall, and may end now. */
@@ -105,9 +121,14 @@ record RefusalRule(Ladder ladder) {
         };
     long reserveMillis =
         side.meeting().lags == 0
-            ? Math.min(side.reserveMillis(), longestMillis / 3)
+            ? Math.min(side.reserveMillis(), leastReserveMillis())
             : side.reserveMillis();
     return Math.max(
         Math.max(wayMillis, reserveMillis), side.waitMillis() * side.meeting().percentOfWait / 100);
+  }
+
+  /** All that a ticket needs. By the default ladder, this is a deadline ten seconds away. */
+  private long leastReserveMillis() {
+    return 13 * ladder.longestAttemptMillis() / 40;
   }
 }

@@ -10,6 +10,20 @@ import org.tidewater.protocol.wire.ByteWriter;
  * route it limits only sides that {@link StartLine.Standing#YIELDS yield}.
  */
 final class Window {
+  /**
+   * @param queueMillis the part of the lag that less work might shorten
+   * @param ownMillis the part of that which is not distance, or other ledgers' work
+   * @param owedASecond how many that yield must start each second, if all are to start in time
+   * @param termMillis the time that the first in line had when it came
+   */
+  record Reading(
+      long lagMillis,
+      long queueMillis,
+      long ownMillis,
+      long commitMillis,
+      long owedASecond,
+      long termMillis) {}
+
   /** Every ledger has so many places besides, so that a light one is seldom held up. */
   private static final long FEW = 32;
 
@@ -27,6 +41,13 @@ final class Window {
   // For how long a place is kept, in steps of one hop's margin.
   private static final int LEAST_STEPS = 4;
   private static final int MOST_STEPS = 31;
+
+  /** A longer lag is an outage, which is remembered no longer for having lasted longer. */
+  private static final long STEPS_OF_A_STALL = 8;
+
+  // A lag is the worst of several hops, each of which may commit as slowly as this ledger.
+  private static final long COMMITS_A_LAG = 8;
+  private static final long QUICK_COMMIT_MILLIS = 20;
 
   /** The rate is a mean of about this long, and a queue is remembered at least as long. */
   private static final long MEAN_MILLIS = 2_000;
@@ -47,6 +68,8 @@ final class Window {
   /** The places that are still taken, by the step in which each was, from {@link #firstStep}. */
   private final int[] taken = new int[MOST_STEPS + 1];
 
+  private final Slack slack = new Slack();
+
   private long firstStep = 1;
   private int open;
   private long size;
@@ -66,6 +89,7 @@ final class Window {
   private long usualLagMillis;
   private long sampledMillis;
   private long doneInSample;
+  private long cameInSample;
   private long partsASecond;
   private long bestParts;
 
@@ -119,6 +143,18 @@ final class Window {
     return Math.max(queueUntilMillis - nowMillis, isQueue(peakLagMillis) ? 0 : Long.MIN_VALUE);
   }
 
+  long slackPercent() {
+    return slack.percent();
+  }
+
+  /** As far as slow commits may make the lag, a smaller window would only carry less. */
+  private long slackMillis(long commitMillis) {
+    return Math.clamp(
+        COMMITS_A_LAG * (commitMillis - QUICK_COMMIT_MILLIS),
+        0,
+        Slack.LAG_MILLIS * slack.percent() / 100);
+  }
+
   long peakLagMillis() {
     return peakLagMillis;
   }
@@ -148,6 +184,11 @@ final class Window {
     size += PARTS / 25;
   }
 
+  /** One more asks for a place. */
+  void came() {
+    cameInSample++;
+  }
+
   void start() {
     owed = Math.max(0, owed - PARTS);
     count(advancedMillis, 1);
@@ -170,27 +211,20 @@ final class Window {
     return Math.floorMod(millis / stepMillis, taken.length);
   }
 
-  /**
-   * Before any place is taken at this time.
-   *
-   * @param queueMillis the part of the lag that less work would shorten
-   * @param ownMillis the part of that which is not distance, or other ledgers' work
-   * @param owedASecond how many that yield must start each second, if all are to start in time
-   */
-  void advance(
-      long nowMillis,
-      StartLine line,
-      long lagMillis,
-      long queueMillis,
-      long ownMillis,
-      long owedASecond) {
+  /** Before any place is taken at this time. */
+  void advance(long nowMillis, StartLine line, Reading reading) {
+    long lagMillis = reading.lagMillis();
+    long queueMillis = reading.queueMillis();
+    long owedASecond = reading.owedASecond();
     long millis = nowMillis - advancedMillis;
-    peakLagMillis = Math.max(lagMillis, peakLagMillis - (nowMillis / 2 - advancedMillis / 2));
+    long keptMillis = Math.min(peakLagMillis, STEPS_OF_A_STALL * stepMillis);
+    peakLagMillis = Math.max(lagMillis, keptMillis - (nowMillis / 2 - advancedMillis / 2));
     advancedMillis = nowMillis;
     isIdle = queueMillis < stepMillis / 10;
     endOldPlaces();
     // An outage says nothing of what the route can carry.
     if (nowMillis - sampledMillis >= stepMillis && (doneInSample > 0 || line.isEmpty())) {
+      reviewSlack(line, queueMillis, reading.termMillis());
       sample(queueMillis, !line.isEmpty());
     }
     // The line may be all that keeps the lag short, so it is never let go at once.
@@ -207,10 +241,10 @@ final class Window {
             ? Math.max(FEW / 4, owedASecond * 3 / 4)
             : leastFor(line.size(), lagMillis, queueMillis);
     // Other trades make about six round trips, so the aim of those who yield keeps them quick.
-    long aimMillis = yields ? stepMillis / 4 : stepMillis;
-    millis = Math.min(millis, aimMillis);
+    long aimMillis = yields ? stepMillis / 4 : stepMillis + slackMillis(reading.commitMillis());
+    millis = Math.min(millis, Math.min(aimMillis, stepMillis));
     owed = queueMillis < 4 * stepMillis ? Math.min(owed, PARTS - 1) + owedASecond * millis : 0;
-    resize(line.size(), aimMillis, aimMillis - (yields ? ownMillis : queueMillis), millis);
+    resize(line.size(), aimMillis, aimMillis - (yields ? reading.ownMillis() : queueMillis), millis);
   }
 
   /** A longer line earns more, so that the two sides of a trade wait about as long. */
@@ -228,7 +262,7 @@ final class Window {
     } else if (spareMillis < 0) {
       long overMillis = yields ? Math.min(-spareMillis, aimMillis) : aimMillis;
       size -= size * millis / (2 * stepMillis) * overMillis / aimMillis;
-    } else if (waiting > 0 && isFull() && !isQueue(usualLagMillis)) {
+    } else if (waiting > 0 && isFull() && !isQueue(usualLagMillis - Math.max(0, aimMillis - stepMillis))) {
       size = Math.max(size, Math.max(least, open) * PARTS);
       // A start makes most of its work some round trips later, so near the aim it must go gently.
       long most = (size + (yields ? 0 : 4 * FEW * PARTS)) * millis / stepMillis;
@@ -248,6 +282,21 @@ final class Window {
     firstStep = Math.max(firstStep, untilStep);
   }
 
+  private void reviewSlack(StartLine line, long queueMillis, long termMillis) {
+    long millis = Math.min(advancedMillis - sampledMillis, 2 * stepMillis);
+    slack.stalled(advancedMillis - sampledMillis - millis);
+    if (doneInSample == 0) {
+      return;
+    } else if (line.presses()) {
+      slack.spend(
+          millis,
+          cameInSample * 1_000 * PARTS / Math.max(bestParts, FEW * PARTS),
+          RefusalRule.isOverload(usualLagMillis, millisBehind(line.size(), 0), termMillis));
+    } else {
+      slack.earn(millis, 5 * Math.max(usualLagMillis, queueMillis) >= 4 * stepMillis);
+    }
+  }
+
   /** A low rate that nobody waited for says little, and neither does a light ledger's lag. */
   private void sample(long queueMillis, boolean someWait) {
     long millis = Math.min(advancedMillis - sampledMillis, 1_000);
@@ -265,14 +314,16 @@ final class Window {
     }
     sampledMillis = advancedMillis;
     doneInSample = 0;
+    cameInSample = 0;
   }
 
   void write(ByteWriter out) {
     out.writeVarint(firstStep).writeVarint(size).writeVarint(least).writeVarint(owed);
     out.writeBoolean(yields).writeBoolean(isIdle).writeVarint(advancedMillis);
     out.writeVarint(queueUntilMillis).writeVarint(peakLagMillis).writeVarint(usualLagMillis);
-    out.writeVarint(sampledMillis).writeVarint(doneInSample);
+    out.writeVarint(sampledMillis).writeVarint(doneInSample).writeVarint(cameInSample);
     out.writeVarint(partsASecond).writeVarint(bestParts);
+    slack.write(out);
   }
 
   /** Its places are then to be counted again. */
@@ -289,7 +340,9 @@ final class Window {
     usualLagMillis = in.readVarint();
     sampledMillis = in.readVarint();
     doneInSample = in.readVarint();
+    cameInSample = in.readVarint();
     partsASecond = in.readVarint();
     bestParts = in.readVarint();
+    slack.restore(in);
   }
 }

@@ -252,7 +252,7 @@ public final class Reception implements Clerk {
       if (paces(requests.get(place), nowMillis)) {
         Command.Instruct sale = (Command.Instruct) Access.unsigned(requests.get(place));
         Order.Settle timed = days.timed((Order.Settle) sale.order(), nowMillis);
-        if (pacer.admits(timed, ahead, nowMillis)) {
+        if (pacer.admits(timed, ahead.of(sale), nowMillis)) {
           ahead = ahead.withOneMore();
         } else if (lookUpBriefly(sale.client(), sale.reference()) == null) {
           places.set(place);

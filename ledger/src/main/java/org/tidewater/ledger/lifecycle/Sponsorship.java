@@ -15,6 +15,7 @@ import org.tidewater.ledger.instruction.Driver;
 import org.tidewater.ledger.instruction.Dues;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.liquidity.Allocator;
+import org.tidewater.ledger.naming.Naming;
 import org.tidewater.ledger.naming.Revocations;
 import org.tidewater.ledger.relay.Holder;
 import org.tidewater.protocol.message.Message;
@@ -32,6 +33,7 @@ public final class Sponsorship implements Sponsor<InstructionRow> {
   private final StartGate gate;
   private final Pacer pacer;
   private final Revocations revocations;
+  private final Naming naming;
   private final Driver driver;
 
   public Sponsorship(
@@ -43,6 +45,7 @@ public final class Sponsorship implements Sponsor<InstructionRow> {
       StartGate gate,
       Pacer pacer,
       Revocations revocations,
+      Naming naming,
       Driver driver,
       Parents parents,
       Proofs proofs) {
@@ -54,6 +57,7 @@ public final class Sponsorship implements Sponsor<InstructionRow> {
     this.gate = gate;
     this.pacer = pacer;
     this.revocations = revocations;
+    this.naming = naming;
     this.driver = driver;
     this.attempts = new Attempts<>(context, parents, proofs, this);
   }
@@ -141,7 +145,14 @@ public final class Sponsorship implements Sponsor<InstructionRow> {
     @Override
     public void tell(Message.Down message) {
       revocations.placeHolds(row);
+      // A READY that has crossed its WITHDRAW is void, but a lock that has can still be answered.
+      if (message instanceof Message.Locked) {
+        naming.counterpartyCame(row);
+      }
       attempts.hear(row, message);
+      if (message instanceof Message.Ready) {
+        naming.counterpartyCame(row);
+      }
       driver.advance(row);
     }
 

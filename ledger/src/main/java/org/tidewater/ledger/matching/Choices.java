@@ -101,9 +101,13 @@ record Choices(Context context, Listings listings, Fit fit, Crossings crossings)
 
   /** It comes out of the time that an attempt does not need. */
   long patienceMillis(Deadline deadline, long fromMillis) {
+    return Math.min(
+        spareMillis(deadline, fromMillis) / 2, MARGINS_OF_PATIENCE * context.ladder().hopMillis());
+  }
+
+  long spareMillis(Deadline deadline, long fromMillis) {
     Ladder ladder = context.ladder();
-    long spareMillis = ladder.expiryMillis(deadline) - fromMillis - ladder.longestAttemptMillis();
-    return Math.clamp(spareMillis / 2, 0, MARGINS_OF_PATIENCE * ladder.hopMillis());
+    return Math.max(0, ladder.expiryMillis(deadline) - fromMillis - ladder.longestAttemptMillis());
   }
 
   /**

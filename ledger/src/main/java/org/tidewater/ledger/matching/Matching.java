@@ -145,6 +145,10 @@ public final class Matching {
     listings.change(listings.ofParty(party), State.WAITING, Note.NO_HASH);
   }
 
+  public void resumeGuess(int party) {
+    listings.change(listings.ofParty(party), State.GUESSING, Note.NO_HASH);
+  }
+
   /**
    * Looks for the other side of an instruction, which must have no EXPECT or lock until it is
    * matched.
@@ -177,9 +181,10 @@ public final class Matching {
     } else if (own.cancels()) {
       lookAt(own, context.nowMillis());
     } else if (!seek(own, true) && !own.isOffered() && !own.hasPassedOver()) {
-      boolean mayWait = choices.patienceMillis(own.deadline(), own.listedMillis()) > 0;
+      // Its seller may be guessing, and goes on until this offer comes.
+      long latestMillis = context.nowMillis() + choices.spareMillis(own.deadline(), context.nowMillis());
       listings.setSecondLook(
-          own, mayWait ? secondLookMillis() + counterparties.backlogMillis() : context.nowMillis());
+          own, Math.min(secondLookMillis() + counterparties.backlogMillis(), latestMillis));
     }
   }
 

@@ -87,7 +87,9 @@ public final class Guesses {
   /** With less time than this, notes would only add to the queue. */
   private long notesMillis(InstructionRow row) {
     if (pacer.calmMillis() > 0) {
-      return 0;
+      // One that has outlasted a queue may have an other side on its way back from a refusal.
+      long ageMillis = context.nowMillis() - row.instructedMillis();
+      return ageMillis > (pacer.isBusy() ? 2 : 3) * leastMillis() ? leastMillis() : 0;
     }
     // Only a bid fails with no counterparty, so after any other failure the guess is right.
     boolean isRight = row.failures() > (row.hasBid() ? 1 : 0);
@@ -113,7 +115,7 @@ public final class Guesses {
     nextEndMillis -= GAP_MILLIS / SETTLED_A_GAP;
   }
 
-  private long leastMillis() {
+  long leastMillis() {
     return MARGINS * context.ladder().hopMillis();
   }
 

@@ -58,7 +58,7 @@ import org.tidewater.protocol.value.Tree;
  * Takes an instruction by name from its guess, through {@link Matching}, to a hash that it can
  * settle under. A guess and a match never share a hash, so each settles or fails by itself.
  */
-public final class Naming implements Principals {
+public final class Naming implements Principals, Pacer.Notes {
   private final Context context;
   private final Book book;
   private final Archive archive;
@@ -107,7 +107,14 @@ public final class Naming implements Principals {
     this.matching = new Matching(context, counterparties, this);
   }
 
-  public long noteWaitMillis(Order.Settle order, long nowMillis) {
+  @Override
+  public boolean isAlleged(Order.Settle order) {
+    Counterparty other = counterpartyOf(order);
+    return other != null && !matching.isWorthAGuess(other.number(), MatchTerms.of(order));
+  }
+
+  @Override
+  public long waitMillis(Order.Settle order, long nowMillis) {
     Counterparty other = counterpartyOf(order);
     return other == null ? 0 : matching.waitMillis(other, order.latestDeadline(), nowMillis);
   }
@@ -282,6 +289,21 @@ public final class Naming implements Principals {
     }
     if (context.nowMillis() >= row.guessEndMillis()) {
       stopGuessing(row);
+    }
+  }
+
+  /**
+   * A guess that the clock has just ended was right after all. No note has spoken of it yet, and
+   * its counterparty would go on guessing for as long as one took.
+   */
+  public void counterpartyCame(InstructionRow row) {
+    if (row.pairing() == Pairing.WAITING
+        && row.lastGuessEndMillis() != 0
+        && row.isOpen()
+        && !matching.isGuessingInVain(row.slot(), row.pair())
+        && guessOf(row.order()).anyMatch(row.hash()::equals)) {
+      row.guessUntil(context.nowMillis() + guesses.leastMillis());
+      matching.resumeGuess(row.slot());
     }
   }
 

@@ -167,7 +167,7 @@ public final class Parties {
             table,
             lag,
             tree -> relays.apply(tree).isParentCongested(),
-            (order, nowMillis) -> naming().noteWaitMillis(order, nowMillis));
+            this::naming);
     gate = new StartGate(context, table, relays, pacer, driver);
     Days days = new Days(context, book, journal, timers, slot -> naming().matching().isBound(slot));
     wakeups = new Wakeups(context, table, timers, days, sweeps);
@@ -210,6 +210,7 @@ public final class Parties {
             gate,
             pacer,
             revocations,
+            naming,
             driver,
             parents,
             new Proofs(counterparties, context.levels()));

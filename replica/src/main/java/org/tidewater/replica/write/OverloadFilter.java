@@ -50,8 +50,7 @@ public final class OverloadFilter {
   /** The books know nothing of these, so by the books alone each batch would get the same room. */
   private int tradesAhead;
 
-  private long refusedMillis;
-
+  private final KeptOut keptOut = new KeptOut();
   private final HostWait hostWait = new HostWait();
 
   public OverloadFilter(Group group) {
@@ -66,12 +65,14 @@ public final class OverloadFilter {
       BooleanSupplier awaited,
       Consumer<Answer<List<Result>>> done) {
     Pacer.Ahead ahead =
-        new Pacer.Ahead(tradesAhead, hostWait.millis(tradesAhead), queuedMillis, refusedMillis);
+        new Pacer.Ahead(tradesAhead, hostWait.millis(tradesAhead), queuedMillis, keptOut.floodedMillis(wallMillis), keptOut::mayHave);
     if (ahead.hostMillis() > Pacer.Ahead.LONG_MILLIS) {
-      refusedMillis = wallMillis;
+      keptOut.flooded(wallMillis);
     }
+    BitSet putOff = group.books().wouldPutOff(requests, wallMillis, ahead);
+    putOff.stream().forEach(place -> keptOut.add(requests.get(place)));
     split(
-        group.books().wouldPutOff(requests, wallMillis, ahead),
+        putOff,
         requests,
         request -> refusalOrRepeat(request, wallMillis),
         done,
@@ -92,7 +93,8 @@ public final class OverloadFilter {
                   hostWait.note(place, waitedMillis);
                 }
                 if (trades > 0 && showsAFlood(answer, waitedMillis)) {
-                  refusedMillis = wallMillis;
+                  keptOut.flooded(wallMillis);
+                  rest.forEach(keptOut::add);
                 }
                 answered.accept(answer);
               });
