@@ -143,9 +143,9 @@ public final class JvmOptions {
    * For the keeper of a replica that has these options. Its heap holds little but what waits to be
    * written, and comes out of the memory that the nodes leave.
    */
-  public static List<String> keeperOf(List<String> replicaOptions) {
+  public static List<String> keeperOf(List<String> replicaOptions, int ledgers) {
     return join(
-        keeperHeap(replicaOptions), replicaOptions.stream().filter(GIVES_WAY::equals).toList());
+        keeperHeap(replicaOptions, ledgers), replicaOptions.stream().filter(GIVES_WAY::equals).toList());
   }
 
   /**
@@ -156,7 +156,7 @@ public final class JvmOptions {
     return options.contains(QUICK_COMPILER_ONLY) ? join(options, List.of(GIVES_WAY)) : options;
   }
 
-  private static List<String> keeperHeap(List<String> replicaOptions) {
+  private static List<String> keeperHeap(List<String> replicaOptions, int ledgers) {
     return replicaOptions.contains(QUICK_COMPILER_ONLY)
         ? with(
             "-XX:+UseSerialGC", "-Xms16m", "-Xmx128m", QUICK_COMPILER_ONLY, "-XX:CICompilerCount=1")
@@ -165,7 +165,8 @@ public final class JvmOptions {
             "-XX:ParallelGCThreads=2",
             // In a small heap, what waits to be written sets off one marking after another.
             replicaOptions.contains("-Xms32m") ? "-Xms32m" : "-Xms384m",
-            "-Xmx512m",
+            // Its shared log's files are a sixteenth of this at most, and each syncs every ledger.
+            ledgers >= LEDGERS_TO_BE_LARGE ? "-Xmx4g" : "-Xmx512m",
             "-XX:MaxGCPauseMillis=20");
   }
 

@@ -47,8 +47,13 @@ public final class WarmUp {
   private static final int MOST_MODELS = 200_000;
 
   private static final int ROUND_MILLIS = 2_000;
+
+  /** A trade that never settles goes on to notes and then expires within this time. */
+  private static final int LONG_ROUND_MILLIS = 20_000;
+
   private static final int FIRST_RATE = 250;
-  private static final int LONG_RUN_TRADES = 2_000_000;
+  private static final int LONG_RUN_TRADES = 500_000;
+  private static final Duration LONG_ENOUGH_TO_REHEARSE = Duration.ofSeconds(40);
   private static final int MAX_RATE = 500_000;
   private static final int KEEPING_UP_MILLIS = 1_000;
   private static final Duration LONG_ENOUGH_TO_OPTIMISE = Duration.ofSeconds(10);
@@ -56,9 +61,9 @@ public final class WarmUp {
   private static final long FLOAT = 1_000_000_000;
   private static final int ONE_FAILS_IN = 25;
 
-  /** A deadline this near expires within the round, so that expiry is compiled too. */
-  private static final long DOOMED_MILLIS =
-      Ladder.DEFAULT.descentMillis() + Ladder.DEFAULT.shortestAttemptMillis() + ROUND_MILLIS / 2;
+  /** An instruction expires so long before its deadline. */
+  private static final long EXPIRY_MILLIS =
+      Ladder.DEFAULT.descentMillis() + Ladder.DEFAULT.shortestAttemptMillis();
 
   private final Workload workload;
   private final Clients clients;
@@ -103,14 +108,17 @@ public final class WarmUp {
   }
 
   /**
-   * Long enough to matter for a workload of this size, and to reach its rate: 30 seconds at most.
+   * Long enough to matter for a workload of this size, and to reach its rate: a minute at most.
    */
   public static Duration suitableFor(Workload workload) {
     int trades = workload.trades().size();
-    return Duration.ofSeconds(trades >= LONG_RUN_TRADES ? 30 : Math.clamp(trades / 500, 2, 20));
+    return Duration.ofSeconds(trades >= LONG_RUN_TRADES ? 60 : Math.clamp(trades / 500, 2, 20));
   }
 
-  /** Doubles the rate after each round that keeps up, until it is the workload's highest. */
+  /**
+   * Doubles the rate after each round that keeps up, until it is the workload's highest. Given the
+   * time, it ends with long rounds at the last rate that kept up. See journal/the-leap.md.
+   */
   public void run(Duration duration, Consumer<String> progress) throws InterruptedException {
     if (duration.isZero() || models.isEmpty()) {
       return;
@@ -133,23 +141,36 @@ public final class WarmUp {
 
     int rate = Math.max(FIRST_RATE, target / 16);
     Instant end = Instant.now().plus(duration);
-    while (Instant.now().isBefore(end)) {
-      long medianMillis = round(rate);
-      progress.accept(
-          String.format(Locale.ROOT, "  %,d/s: median wait %,d ms", rate, medianMillis));
-      if (medianMillis < KEEPING_UP_MILLIS) {
+    boolean rehearses = duration.compareTo(LONG_ENOUGH_TO_REHEARSE) >= 0;
+    Instant climbsUntil = end.minusMillis(rehearses ? LONG_ROUND_MILLIS : 0);
+    int heldRate = rate;
+    while (Instant.now().isBefore(climbsUntil) && !(rehearses && heldRate == target)) {
+      if (keepsUp(rate, ROUND_MILLIS, progress)) {
+        heldRate = rate;
         rate = Math.min(target, 2 * rate);
       }
+    }
+    if (rehearses) {
+      do {
+        var _ = keepsUp(heldRate, LONG_ROUND_MILLIS, progress);
+      } while (Instant.now().plusMillis(LONG_ROUND_MILLIS / 2).isBefore(end));
     }
     funding.withdraw(holdings());
   }
 
+  private boolean keepsUp(int rate, int millis, Consumer<String> progress)
+      throws InterruptedException {
+    long medianMillis = round(rate, millis);
+    progress.accept(String.format(Locale.ROOT, "  %,d/s: median wait %,d ms", rate, medianMillis));
+    return medianMillis < KEEPING_UP_MILLIS;
+  }
+
   /** Returns the median wait. */
-  private long round(int rate) throws InterruptedException {
-    int count = rate * (ROUND_MILLIS / 1_000);
+  private long round(int rate, int millis) throws InterruptedException {
+    int count = rate * (millis / 1_000);
     List<Trade> trades = new ArrayList<>();
     for (int index = 0; index < count; index++) {
-      trades.add(draw((long) index * ROUND_MILLIS / count));
+      trades.add(draw((long) index * millis / count, millis));
     }
     FinalAnswers answers = prepare.apply(trades).run(_ -> {}, () -> {});
     long[] waits = new long[count];
@@ -166,12 +187,18 @@ public final class WarmUp {
     return waits[count / 2];
   }
 
-  private Trade draw(long atMillis) {
+  /** One that is doomed expires within the round, so that expiry is compiled too. */
+  private Trade draw(long atMillis, int roundMillis) {
     Trade model = models.get(random.nextInt(models.size()));
-    boolean doomed = atMillis < ROUND_MILLIS / 2 && random.nextInt(ONE_FAILS_IN) == 0;
+    boolean doomed = atMillis < roundMillis - ROUND_MILLIS / 2 && random.nextInt(ONE_FAILS_IN) == 0;
     int cause = doomed ? random.nextInt(3) : -1;
+    long lifeMillis =
+        Math.clamp(
+            model.deadlineMillis() - model.sellerAtMillis() - EXPIRY_MILLIS,
+            ROUND_MILLIS / 2,
+            Math.max(ROUND_MILLIS / 2, roundMillis - atMillis - ROUND_MILLIS / 2));
     int lagMillis =
-        doomed
+        doomed && lifeMillis < ROUND_MILLIS
             ? 0
             : Math.clamp(model.buyerAtMillis() - model.sellerAtMillis(), 0, MOST_BUYER_LAG_MILLIS);
     return new Trade(
@@ -184,7 +211,7 @@ public final class WarmUp {
         cause == 1 ? 2 * FLOAT : 1,
         currency,
         cause == 2 ? 2 * FLOAT : 1,
-        atMillis + (doomed ? DOOMED_MILLIS : 60_000));
+        atMillis + (doomed ? EXPIRY_MILLIS + lifeMillis : 60_000));
   }
 
   private List<Holding> holdings() {

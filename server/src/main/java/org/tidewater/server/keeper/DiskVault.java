@@ -29,7 +29,7 @@ import org.tidewater.server.disk.PrivateFiles;
 final class DiskVault implements Vault, Closeable {
   private static final String SUFFIX = ".records";
   private static final long LEAST_AHEAD_BYTES = 8 << 20;
-  private static final long AHEAD_BYTES_A_LEDGER = 128 << 10;
+  private static final long AHEAD_BYTES_A_LEDGER = 384 << 10;
   private static final Pattern NAME = Pattern.compile("[a-z0-9-]{1,60}");
 
   private final Path folder;
