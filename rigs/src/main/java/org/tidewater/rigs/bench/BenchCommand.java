@@ -174,7 +174,7 @@ public final class BenchCommand extends Subcommand {
   @Option(
       names = "--warm-up",
       paramLabel = "SECONDS",
-      description = "Trading before time zero. Default: 2 to 30, by the workload's size.")
+      description = "Trading before time zero. Default: 2 to 60, by the workload's size.")
   @Nullable Integer warmUpSeconds;
 
   @Option(names = "--keep", description = "Keeps the network's disks and logs under --out.")
