@@ -121,6 +121,24 @@ class ClaimTest extends LostSpanFixture {
     assertSettled(claim(tries.getLast()));
   }
 
+  /** The bank has the code back from books that had it only from the bank. */
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void norIfItsBankIsLostBetweenTwoLossesOfItsOwn(boolean byTicket, boolean isClaimedBetween) {
+    List<Command.Instruct> tries = cancelAndReplace(byTicket, false);
+    rebuild("beta");
+    if (isClaimedBetween) {
+      assertSettled(claim(tries.getLast()));
+    }
+    net.restoreTwin("beta");
+    rebuild("bank2");
+    rebuild("beta");
+
+    assertThat(claim(tries.getFirst())).isEqualTo(refused(Refusal.ALREADY_CLAIMED));
+    assertSettled(claim(tries.getLast()));
+    assertThat(holdings()).containsExactly(0L, 40L, 600L);
+  }
+
   @Test
   @ExpectedToFail(value = "first-claim-takes-legs", withExceptions = AssertionError.class)
   void norIfItsBankIsLostWithIt() {

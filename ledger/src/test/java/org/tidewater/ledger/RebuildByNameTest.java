@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -202,6 +203,22 @@ class RebuildByNameTest extends RebuildFixture {
         .allMatch(held -> held.saidSettled() && held.isSought())
         .extracting(held -> held.leg().amount().units())
         .containsExactlyInAnyOrder(cents, 400L);
+    decideThatItSettled();
+    assertPaid(400, orders);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {390, 410})
+  void noOperatorCanBookTheAmountThatOnlyTheBuyerClaims(long cents) {
+    Map<String, Command.Instruct> orders = settleAndForgetTheCash(cents, "");
+    claimAt("beta", orders);
+    HashLock hash = heldAtCashRoot().getFirst().hash();
+
+    Result tooSoon = net.apply("C", new Clearing.Decide(hash, true));
+
+    assertThat(omnibus("C", "bank2", EURO)).isEqualTo(1_000);
+    assertThat(tooSoon).isEqualTo(new Result.Refused(Refusal.AMOUNT_UNPROVED, Field.HASH));
+    claimAt("alpha", orders);
     decideThatItSettled();
     assertPaid(400, orders);
   }

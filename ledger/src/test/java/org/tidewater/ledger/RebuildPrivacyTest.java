@@ -62,9 +62,10 @@ class RebuildPrivacyTest extends RebuildFixture {
     HashLock paid = funds.first.hash();
     assertThat(List.of(before, after))
         .allMatch(vias -> vias.keySet().containsAll(Set.of(own, paid)));
-    assertThat(after.get(paid).equals(before.get(paid)))
-        .isEqualTo(after.get(own).equals(before.get(own)));
-    assertThat(after.get(paid).isPresent()).isEqualTo(after.get(own).isPresent());
+    for (HashLock hash : List.of(own, paid)) {
+      assertThat(before.get(hash).isPresent()).isTrue();
+      assertThat(after.get(hash)).isEqualTo(viasAreWithheld ? Via.NONE : before.get(hash));
+    }
   }
 
   private Map<HashLock, Via> listenTo(String witness, boolean withholds) {

@@ -237,7 +237,10 @@ public enum Refusal {
   VOUCHER("only a corporate action issues vouchers, and only the income account sells them"),
   PROCEEDS_TO_COME(
       "this ledger was rebuilt, and has yet to book a corporate action's vouchers again"),
-  AMOUNT_NOT_LOST("no settled trade with this hash lacks its amount here");
+  AMOUNT_NOT_LOST("no settled trade with this hash lacks its amount here"),
+  AMOUNT_UNPROVED(
+      "nothing was booked: no claim proves its amount, since a buyer may have paid another than"
+          + " its own. Wait for the seller's claim, or ask the seller and give the asset and amount");
 
   private final String explanation;
 

@@ -218,6 +218,7 @@ public final class Refusals {
           BOTH_SIDES,
           NOT_IN_SUSPENSE,
           DECIDED_ELSEWHERE,
+          AMOUNT_UNPROVED,
           NOBODY_SAW_IT_SETTLE ->
           ErrorCode.REBUILD_CONFLICT;
       case SUSPENSE_ACCOUNT, INCOME_ACCOUNT, VOUCHER -> ErrorCode.INVALID_VALUE;
