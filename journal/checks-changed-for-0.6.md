@@ -156,7 +156,7 @@ A third model read the diff from `eecf645c` to `8e9f676d`, which also brought pa
 | Check | What it lets through | Remedy |
 |---|---|---|
 | `RebuildFixture`'s liars | Their pages were all worded at level 2, so nothing that a liar said was [booked in step](rebuilding-in-step.md). `RebuildLiarsTest` now runs at both levels, but each liar has only one page | Lie in a later page, and about how far a page is complete |
-| `ShortTrades` across a loss | Seed -6 failed because its operator ruled on a lost amount before the seller had claimed, against the runbook. The workload was changed, and not the operator. Amounts now differ in only 40% of these seeds, and none of those loses the cash root | Have the operator wait for both claims, and draw both again |
+| `ShortTrades` across a loss | Seed -6 failed because its operator ruled on a lost amount before the seller had claimed, against the runbook. The workload was changed, and not the operator. Amounts now differ in only 40% of these seeds, and none of those loses the cash root | Done. [The ledger refuses such a ruling](bugs/ruling-books-buyers-amount.md), and both are drawn again |
 | `JournalJudge`, in the stages with dividends | While a parent owes vouchers, no asset of that child is reconciled with it | Leave out only the vouchers |
 | The simulator | It writes no posting behind a loop, and still draws no `busyPercent`. So no seed has a crash with postings queued, or a leader that moves for load. The ledger's twins write late, but on one thread | Draw both |
 | `ApiRig` and the replica's `Machine` | All their tests now have a spare core, which most processes lack. Live tests and half of the simulator's hosts run without | Run some both ways |

@@ -52,7 +52,7 @@ A trade never resumes after a loss, since [nothing that was open does](epochs.md
 
 - **Replicas diverged** in 2 of 62 seeds. An offer read a row's blockers before they were brought up to date, and a restored replica has fresher ones. It now looks after that.
 - **A part whose other leg a root had lost** stayed half found in 4 of 100 seeds. A root learns a lost amount only from those who seek it by hash, and parts were sought by mark. Now the leg that is found gives the size of the other. Cash gives a first part's size only to the seller, and only if one size fits. Otherwise an operator states it, and the root ignores the quantity that was sought. An estimate would have been booked on a plain `decide --as settled`.
-- The simulated operator once ruled on a lost amount when only the buyer had claimed, against the runbook, and so booked the buyer's figure. Seeds that lose the cash root now give both sides one amount, so they do not cross that loss with a tolerance.
+- The simulated operator once ruled on a lost amount when only the buyer had claimed, and so booked the buyer's figure. We first narrowed the seeds, which was the wrong end. [The ledger now refuses that ruling](bugs/ruling-books-buyers-amount.md).
 - We assumed that the last answer of a match wakes the issuer. It does not, so a row that awaits it keeps the timer for its offer.
 - 0.5.0 took `NPAR` and kept nothing of it. So instructions that are open at the upgrade stay whole.
 
@@ -62,9 +62,11 @@ The study's day offers 950 trades a second for 20 s. Four cores could not carry 
 
 `dealer` is decided by latency, and we had no cores to run it calmly. Two starved pairs of runs settled 32% and 39% of its value gross, and 20% and 31% with parts. In the second pair the median waits were 1.1 and 1.4 s. In virtual time the two are level: 73.0% each at 3 ms a hop, 37.5% and 37.1% at 40 ms, and 16.4% and 16.5% at 120 ms.
 
-## Not done
+## Statements
 
-A JSON or CSV statement shows each part, but not what remains. That takes a look-up for each movement, which only the ISO statements pay for.
+The ISO statements first looked up each movement's instruction to say what remained. But an outcome is kept for a day and a posting for 400, so last month's statement would have lost those figures. Now a part's posting holds them, behind a spare bit of the byte that gives its instruction's depth. That is about 12 bytes for a part, and none for a plain trade.
+
+A CSV statement is streamed, so its titles are written before any row is known. Reading it twice would double its cost, and adding the columns for everybody would change every firm's files. So they are added once the operator has ever allowed parts. A flag for "some trade has split" would have shown one desk that another was short.
 
 ## Rounds, not built
 

@@ -21,7 +21,9 @@ So no message changed, and a neighbour on 0.5.0 keeps them and gives them back. 
 An institution now gives a via with every LOCK, also a fund's. Its mask is new for each attempt, so it is noise outside, and it depends on no account.
 That costs one block of AES for each lock, four bytes on one link, and four in the parent's posting.
 
-It gives no via in testimony about a debit that a rebuild posted. At first it did, and a review found the leak: a fund's debit in suspense came back with another via than its lock had, while an own debit's was the same. A parent that withheld its vias could tell them apart too (`RebuildPrivacyTest.aRebuiltDebitDoesNotShowThatAFundPaid`).
+A debit that a rebuild posts keeps the via that the parent gave back, and later testimony repeats that unchanged. So the code outlasts any run of losses in which the institution and its parent take turns.
+At first the institution made that via anew, and a review found the leak: a fund's debit in suspense came back with another via than its lock had, while an own debit's was the same. A parent that withheld its vias could tell them apart too. It then gave none, which lost the code if the parent was rebuilt between two losses of the institution. The parent's own word tells it nothing, whatever it said (`RebuildPrivacyTest.aRebuiltDebitDoesNotShowThatAFundPaid`).
+That costs 14 bytes in each such posting. In memory it takes the place of the flag that said the posting was rebuilt.
 
 | Option | Why not |
 |---|---|
@@ -32,13 +34,13 @@ It gives no via in testimony about a debit that a rebuild posted. At first it di
 
 ## What is left
 
-The first claim still takes the legs if nobody has the code: the parent that saw the lock lost the same span, at once or between two losses of the institution, or the lock was made by 0.5.0.
+The first claim still takes the legs if nobody has the code: the parent that saw the lock lost the same span and was rebuilt without the institution's sound books, or the lock was made by 0.5.0.
 
-Keeping the parent's via, to give it back unchanged, would close the case of two losses. No mark can close the rest. One that is kept so many hops up is erased by a loss of one more ledger. Only the secret and the cut-off reach every witness, and the taker chooses neither: a ticket's secret is older than the taker, and after READY the cash root picks the cut-off.
+No mark can close that. One that is kept so many hops up is erased by a loss of one more ledger. Only the secret and the cut-off reach every witness, and the taker chooses neither: a ticket's secret is older than the taker, and after READY the cash root picks the cut-off.
 The two histories then leave the same bytes at every ledger, and only the desk knows which purchase it cancelled. Its claim is its word, as an allocation by the operator would be.
 
 So this has no fix. Take two histories in which the institution and that parent lose the same span. In one, purchase A settles. In the other, A is cancelled and B settles under the same ticket. After the loss every ledger holds the same bytes in both, and A's claim is the same request. It must get the same answer: `settled` is wrong in the second history, and a refusal is wrong in the first. An answer of "unknown" only moves the choice to an operator, who must ask the same desk.
 
 ## Tests
 
-`ClaimTest.norDoesItIfItIsClaimedFirst`, `norIfItsOwnLedgerDecidedTheTrade` and `norOnceItsBankHasBeenRebuiltFromIt`. `norIfItsBankIsLostWithIt` is expected to fail.
+`ClaimTest.norDoesItIfItIsClaimedFirst`, `norIfItsOwnLedgerDecidedTheTrade`, `norOnceItsBankHasBeenRebuiltFromIt` and `norIfItsBankIsLostBetweenTwoLossesOfItsOwn`. `norIfItsBankIsLostWithIt` is expected to fail.

@@ -14,11 +14,18 @@ If the parts have already cost the buyer's own amount, it shows a rest of one ce
 
 Only the two parties know the matched amount, and neighbours prove only each part's cash. `Division.Progress` starts from the buyer's own amount, and learns the true one only from a last part.
 
-## What is left
+## Fix
 
-No cash moves by this figure, since the rest has ended. The file from `lost` has it, and the rest that is instructed anew matches within the tolerance or shows the difference.
-The parts bound the amount, but do not give it. So the mend is to show that it is unknown, or to ask the seller's ledger.
+The amount is shown as unknown. `Division.Progress` notes that it began without a match, and a last part ends that. Until then a look-up has no `matched_amount` and no `remaining_amount`, and ISO messages leave the rest's amount out. The buyer's own figure still sizes its searches, which say that it is not sure.
+
+A row of the file from `lost` needs an amount, since it is a new instruction. Parts that cost c for d of Q shares put the seller's amount between c·Q/d and (c+1)·Q/d, which are at most 16 cents apart. The row takes the amount in that range that is nearest to the buyer's own, less c. So equal amounts give the seller's rest exactly, even with no tolerance.
+
+| Option | Why not |
+|---|---|
+| Ask the seller's ledger | It needs a new note, and a card that the loss may have taken. The seller may be lost too, and its outcome is kept for only a day |
+| Put the amount in each part's secret | It has no free bits, and every hop would learn the whole amount |
+| The buyer's own amount for the rest, pro rata | A large trade's tolerance is 25 and its rest's may be 2, so the rest might not match |
 
 ## Tests
 
-`PartsAfterLossTest.aBuyerThatLostItsMatchShowsTheSellersAmount` is expected to fail.
+`PartsAfterLossTest.aBuyerThatLostItsMatchShowsNoAmountAsMatched` and `everyPartIsFoundFromAnyBackup`, and `LostRowsTest.aRestWhoseAmountWasLostIsPricedByItsParts`. The simulator's `PartsJudge` fails any amount that is shown as matched and is not the seller's.

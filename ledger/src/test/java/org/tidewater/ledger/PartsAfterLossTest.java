@@ -1,5 +1,11 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.posting.JournalLines;
+import org.tidewater.ledger.posting.JournalLine;
+import org.tidewater.ledger.posting.Postings;
+import org.tidewater.ledger.book.Cause;
+import java.util.stream.LongStream;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -248,6 +254,33 @@ class PartsAfterLossTest extends LostSpanFixture {
     assertBothHave(Status.PARTLY_SETTLED, SIX);
     assertThat(stateAt("alpha").match().agreed().cashUnits()).isEqualTo(801);
     assertThat(stateAt("beta").match().agreed().cashUnits()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"before", "matched", "message 15"})
+  void eachPostingSaysHowFarItsTradeHadCome(String stage) {
+    trade(stage);
+
+    loseAndClaim("beta");
+
+    for (String ledger : List.of("alpha", "beta")) {
+      Postings postings = net.ledgers.get(ledger).postings();
+      List<Cause.Part> parts = new ArrayList<>();
+      new JournalLines(postings.tape(), postings.checkpoints().getFirst())
+          .forEachRemaining(line -> {
+            if (line instanceof JournalLine.Posting one
+                && one.account().equals(MAIN)
+                && one.cause().kind() == Cause.Kind.TRADE) {
+              parts.add(one.cause().origin().part());
+            }
+          });
+      assertThat(parts)
+          .containsExactlyElementsOf(
+              LongStream.of(15, 15, 30, 30, 45, 45, 60, 60, 75, 75, 90, 90)
+                  .mapToObj(settled -> new Cause.Part(SHARE, settled, 160 - settled))
+                  .toList());
+      assertThat(net.ledgers.get(ledger).partialPolicies().wereEverAllowed()).isTrue();
+    }
   }
 
   @Test

@@ -39,6 +39,7 @@ public record FileReport(
    * @param row its first line in a CSV file, or its place among a file's messages, from 1
    * @param status absent if it has an error, or is new in a dry run
    * @param created false if it was there already, or has an error
+   * @param parts only for a trade that has gone in parts
    */
   public record Line(
       long row,
@@ -47,5 +48,6 @@ public record FileReport(
       boolean created,
       @Nullable String ticket,
       @Nullable ApiError error,
-      @Nullable Matching matching) {}
+      @Nullable Matching matching,
+      @Nullable Parts parts) {}
 }

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *     events
  * @param consistency of a look-up or the answer to a control; a listing has one for its whole page
  * @param matching only for a trade by name, as are the next three
- * @param matchedAmount once it is matched, the cash that settles, which is the seller's figure
+ * @param matchedAmount once it is matched, the cash that settles, which is the seller's figure. A
+ *     partly settled purchase has none if its ledger has lost the match
  * @param nearMiss in a look-up or a listing, if it is unmatched and an allegement comes near it
  * @param settledOtherwise in a look-up of one that is lost, true if an amendment of it has settled
  * @param description only if it came as a sese.023, as does {@code pool}

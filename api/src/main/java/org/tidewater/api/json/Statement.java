@@ -54,6 +54,8 @@ public record Statement(
    * @param balance of that account in that asset, afterwards
    * @param parentPosition of the parent's SETTLED on its link
    * @param childPosition of the SETTLED sent to the child whose omnibus this is
+   * @param settledQuantity only for a part of a trade: all that had settled once this part had
+   * @param remainingQuantity the rest of that trade, at that time
    */
   public record Movement(
       String time,
@@ -67,5 +69,7 @@ public record Statement(
       @Nullable String reference,
       @Nullable String hash,
       @Nullable Long parentPosition,
-      @Nullable Long childPosition) {}
+      @Nullable Long childPosition,
+      @Nullable String settledQuantity,
+      @Nullable String remainingQuantity) {}
 }

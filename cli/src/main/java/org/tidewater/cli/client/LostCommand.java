@@ -150,7 +150,7 @@ public final class LostCommand extends LedgerCommand {
         : List.of(
             state.reference(),
             requireNonNullElse(terms.counterparty(), ""),
-            DocumentText.legs(state.parts() == null ? terms : state.parts().remainderOf(terms))
+            DocumentText.legs(state.parts() == null ? terms : state.parts().anew(terms))
                 + (state.parts() == null ? "" : " (the rest, after parts)")
                 + (state.settledOtherwise() == null ? "" : " (an amendment of it has settled)"));
   }

@@ -163,6 +163,8 @@ public final class AfterLoss {
                 Kind.ANEW,
                 "have the desks instruct anew what they still want. That includes their moves %s."
                     .formatted(loss.describeSpans()))
+            .say(
+                "The loss has turned settling in parts off, and undone each pause policy. If you use them, first set them again with 'partials --on' and 'pause-policy --set'.")
             .say("Each desk reviews this file of what was open, and then gives it to 'instruct':")
             .run("tidewater lost --profile PROFILE --out lost.csv");
     if (profileEpoch != loss.epoch()) {

@@ -1,5 +1,12 @@
 package org.tidewater.cli.files;
 
+import java.util.Locale;
+import java.time.ZoneOffset;
+import java.time.OffsetDateTime;
+import java.time.LocalDate;
+import java.nio.file.Files;
+import org.tidewater.api.json.Statement;
+import org.tidewater.api.json.Json;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.cli.live.LiveNetwork.ACCOUNT;
 import static org.tidewater.cli.live.LiveNetwork.ALDER;
@@ -63,6 +70,17 @@ class PartsLinkTest {
       assertThat(statement).contains("20 settled, 80 remaining", "60 settled, 40 remaining");
     }
 
+    assertThat(
+            Json.MAPPER
+                .readValue(live.succeed("statement cut --ledger alder --json"), Statement.class)
+                .movements())
+        .map(one -> one.settledQuantity() + "/" + one.remainingQuantity())
+        .containsExactly("null/null", "20/80", "20/80", "40/60", "40/60", "60/40", "60/40");
+    assertThat(live.succeed("statement cut --ledger alder").lines())
+        .anyMatch(row -> row.endsWith(",child_position,settled_quantity,remaining_quantity"))
+        .filteredOn(row -> row.endsWith(",60,40"))
+        .hasSize(2);
+
     assertThat(live.fail("cancel --ledger alder cut")).contains("the request stands");
     live.succeed("cancel --ledger birch cut");
 
@@ -71,6 +89,10 @@ class PartsLinkTest {
       assertThat(stateOf(ledger, "cut").status()).isEqualTo(InstructionStatus.PARTLY_SETTLED);
     }
     assertThat(live.succeed("lookup --ledger alder cut")).contains("60 settled, 40 cancelled");
+    assertThat(live.client(BIRCH).events(0, 100).join().events())
+        .filteredOn(event -> event.reference().equals("cut"))
+        .map(event -> event.parts().text())
+        .containsExactly("60 settled, 40 cancelled");
     assertThat(Message.allIn(live.succeed("advice --ledger alder --after 0")))
         .filteredOn(one -> one.at("AcctOwnrTxId").equals("cut"))
         .map(one -> one.kind().substring(0, "sese.025".length()))
@@ -90,6 +112,76 @@ class PartsLinkTest {
         "it settles", () -> stateOf(ALDER, "done").status() == InstructionStatus.SETTLED);
     assertThat(confirmations("done"))
         .containsExactly("PAIN 40 1000.00 60", "PAIN 40 1000.00 20", "PARC 20 500.01 0");
+  }
+
+  /** The zone is one where it is about noon, whenever this runs. */
+  @Test
+  void filesSayWhichTradesMaySplitAndTheirAnswersAndFailsShowTheRest() throws Exception {
+    OffsetDateTime now = OffsetDateTime.now(ZoneOffset.UTC);
+    LocalDate today = now.toLocalDate();
+    live.succeed(
+        "calendar --ledger meridian --weekdays mon,tue,wed,thu,fri,sat,sun --cut-off 20:00 --zone="
+            + ZoneOffset.ofHours(12 - now.getHour()));
+    for (String ledger : List.of("alder", "birch")) {
+      LiveNetwork.await(
+          "it has the calendar", () -> live.succeed("calendar --ledger " + ledger).contains("20:00"));
+    }
+    String row = "%1$s,buy,%2$s,100,2000000,USD,%3$s,%4$s,alder,%1$s\n";
+    Path purchases =
+        Files.writeString(
+            folder.resolve("purchases.csv"),
+            "reference,side,isin,quantity,amount,currency,settlement_date,securities_account,"
+                + "counterparty,common_id\n"
+                + row.formatted("NPAR", SHARES.code(), today, ACCOUNT)
+                + row.formatted("PART", SHARES.code(), today, ACCOUNT));
+    Path answer = folder.resolve("answer.csv");
+    String instruct = "instruct --ledger birch " + purchases + " --out " + answer;
+    live.succeed(instruct);
+    assertThat(Files.readAllLines(answer).getFirst()).endsWith(",matching,matched_amount");
+
+    sellByMessage("NPAR", "", today);
+    sellByMessage("PART", "LEASTPART/20", today);
+    awaitSettled("PART", "60");
+
+    assertThat(stateOf(ALDER, "NPAR").status()).isEqualTo(InstructionStatus.SHORT);
+    assertThat(stateOf(ALDER, "NPAR").parts()).isNull();
+    assertThat(stateOf(BIRCH, "PART").parts().settledQuantity()).isEqualTo("60");
+    Files.delete(answer);
+    live.succeed(instruct);
+    assertThat(Files.readAllLines(answer))
+        .map(line -> line.substring(line.indexOf(",match")))
+        .containsExactly(
+            ",matching,matched_amount,settled_quantity,remaining_quantity",
+            ",matched,2000000.00,0,100",
+            ",matched,2000000.00,60,40");
+    live.succeed("calendar --ledger meridian --cut-off 09:00");
+    LiveNetwork.await(
+        "the rest fails",
+        () -> live.succeed("fails --ledger alder").contains(",40,USD,800000.00,birch,60"));
+  }
+
+  /** Its reference is what it says of parts. */
+  private static void sellByMessage(String code, String mark, LocalDate day) throws Exception {
+    String account = code.toLowerCase(Locale.ROOT);
+    stock(account, 70);
+    Path file =
+        Files.writeString(
+            folder.resolve(code + ".xml"),
+            """
+            <Document xmlns="urn:iso:std:iso:20022:tech:xsd:sese.023.001.12"><SctiesSttlmTxInstr>
+              <TxId>%1$s</TxId>
+              <SttlmTpAndAddtlParams><SctiesMvmntTp>DELI</SctiesMvmntTp><Pmt>APMT</Pmt><CmonId>%1$s</CmonId></SttlmTpAndAddtlParams>
+              <TradDtls><SttlmDt><Dt><Dt>%2$s</Dt></Dt></SttlmDt><SttlmInstrPrcgAddtlDtls>MATCH/NAME %3$s</SttlmInstrPrcgAddtlDtls></TradDtls>
+              <FinInstrmId><ISIN>%4$s</ISIN></FinInstrmId>
+              <QtyAndAcctDtls><SttlmQty><Qty><Unit>100</Unit></Qty></SttlmQty><SfkpgAcct><Id>%5$s</Id></SfkpgAcct></QtyAndAcctDtls>
+              <SttlmParams><SctiesTxTp><Cd>TRAD</Cd></SctiesTxTp><PrtlSttlmInd>%1$s</PrtlSttlmInd></SttlmParams>
+              <RcvgSttlmPties><Pty1><Id><NmAndAdr><Nm>birch</Nm></NmAndAdr></Id></Pty1></RcvgSttlmPties>
+              <SttlmAmt><Amt Ccy="USD">2000000</Amt></SttlmAmt>
+            </SctiesSttlmTxInstr></Document>
+            """
+                .formatted(code, day, mark, SHARES.code(), account));
+    live.succeed("instruct --ledger alder " + file);
+    LiveNetwork.await("it is matched", () -> stateOf(ALDER, code).matchedAmount() != null);
   }
 
   @ParameterizedTest

@@ -176,7 +176,7 @@ class StoredBooksTest {
   @Test
   void aStatementInCsvIsTheSame() throws IOException {
     ByteArrayOutputStream csv = new ByteArrayOutputStream();
-    writeStatement("alder", recover("alder"), new StatementCsv(csv));
+    writeStatement("alder", recover("alder"), new StatementCsv(csv, false));
     assertThat(csv.toString(UTF_8))
         .isEqualTo(Files.readString(Samples.file("alder/api/statement.csv")));
   }

@@ -41,6 +41,11 @@ class AfterLossTest {
     assertThat(step(Kind.TOKENS, true, false).text()).doesNotContain("second operator");
   }
 
+  @Test
+  void itRemindsTheOperatorThatPartsAreOffBeforeDesksInstructAnew() {
+    assertThat(step(Kind.ANEW, true, false).text()).containsSubsequence("partials --on", "lost.csv");
+  }
+
   private static Step.Document step(Kind kind, boolean isRecent, boolean hasFourEyes) {
     Condition now =
         Json.MAPPER.readValue(

@@ -1,5 +1,6 @@
 package org.tidewater.files.instruct;
 
+import org.tidewater.api.json.Parts;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.IOException;
@@ -47,6 +48,9 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
 
   /** Only in the answer to a file that has a trade by name. */
   private static final List<String> MATCHING_COLUMNS = List.of("matching", "matched_amount");
+
+  /** Only if some row has gone in parts. */
+  private static final List<String> PART_COLUMNS = List.of("settled_quantity", "remaining_quantity");
 
   public int accepted() {
     return all.size() - count(RowVerdict.Refused.class::isInstance);
@@ -112,6 +116,10 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
         titles.addAll(MATCHING_COLUMNS);
       }
       int usual = titles.size();
+      boolean hasParts = all.stream().anyMatch(verdict -> line(verdict).parts() != null);
+      if (hasParts) {
+        titles.addAll(PART_COLUMNS);
+      }
       if (all.stream().anyMatch(FileAnswers::awaitsApproval)) {
         titles.add("awaits_approval");
       }
@@ -141,12 +149,26 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
                             ? accepted.state().matchedAmount()
                             : null)
                     .subList(0, usual));
+        if (hasParts) {
+          cells.addAll(quantities(line, terms.quantity()));
+        }
         cells.add(awaitsApproval(verdict) ? "true" : null);
         out.writeRecord(cells.subList(0, titles.size()));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** What has settled and what has not. Whole trades have them too, so that the columns add up. */
+  private static List<String> quantities(Line line, @Nullable String whole) {
+    Parts parts = line.parts();
+    if (parts != null) {
+      return List.of(parts.settledQuantity(), parts.remainingQuantity());
+    } else if (whole == null || line.status() == null || line.status() == InstructionStatus.IRREGULAR) {
+      return List.of("", "");
+    }
+    return line.status() == InstructionStatus.SETTLED ? List.of(whole, "0") : List.of("0", whole);
   }
 
   private static boolean awaitsApproval(RowVerdict verdict) {
@@ -191,10 +213,10 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
     String reference = verdict.row().instruction().reference();
     return switch (verdict) {
       case RowVerdict.Accepted(_, var state, var created) ->
-          new Line(row, reference, state.status(), created, state.ticket(), null, state.matching());
-      case RowVerdict.Acceptable _ -> new Line(row, reference, null, true, null, null, null);
+          new Line(row, reference, state.status(), created, state.ticket(), null, state.matching(), state.parts());
+      case RowVerdict.Acceptable _ -> new Line(row, reference, null, true, null, null, null, null);
       case RowVerdict.Refused(_, var error) ->
-          new Line(row, reference, null, false, null, error, null);
+          new Line(row, reference, null, false, null, error, null, null);
     };
   }
 

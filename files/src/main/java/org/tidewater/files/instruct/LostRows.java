@@ -38,6 +38,9 @@ public final class LostRows {
   private static final String UNFIT =
       "its cash accounts do not pair with its securities accounts, so instruct it by itself";
 
+  private static final String PRICED_BY_PARTS =
+      ", at the price of those parts, since the matched amount was lost";
+
   /** An instruction as it had stood, and what its desk must know before it sends it anew. */
   public record Lost(InstructionRequest terms, String note) {
     /** It is held unless the books know that its desk still wanted it to settle. */
@@ -60,10 +63,11 @@ public final class LostRows {
       return parts == null
           ? new Lost(terms, note)
           : new Lost(
-              parts.remainderOf(terms),
+              parts.anew(terms),
               "the rest, after "
                   + parts.settledQuantity()
                   + " settled"
+                  + (parts.remainingAmount() == null ? PRICED_BY_PARTS : "")
                   + (note.isEmpty() ? "" : "; " + note));
     }
   }

@@ -73,6 +73,7 @@ public final class Camt054 {
     List<Details> paidFor = shares.apply(booking);
     if (paidFor.isEmpty()) {
       out.put("NtryDtls/TxDtls/Refs/AcctOwnrTxId", booking.reference());
+      out.put("NtryDtls/TxDtls/AddtlTxInf", booking.progress());
     }
     paidFor.forEach(share -> out.group("NtryDtls/TxDtls", () -> details(share, booking)));
   }
@@ -91,6 +92,6 @@ public final class Camt054 {
     out.put("CdtDbtInd", booking.isDebit() ? "DBIT" : "CRDT");
     out.put("FinInstrmId/ISIN", terms.isin());
     out.account("SfkpgAcct", terms.securitiesAccount());
-    out.put("AddtlTxInf", booking.instalment(share.market()).map(Instalment::text).orElse(null));
+    out.put("AddtlTxInf", booking.progress());
   }
 }

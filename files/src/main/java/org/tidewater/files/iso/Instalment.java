@@ -1,5 +1,6 @@
 package org.tidewater.files.iso;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
@@ -16,7 +17,13 @@ import org.tidewater.api.json.Parts;
  *
  * @param details the trade's terms, for this part alone
  */
-record Instalment(Details details, String hash, Instant settledAt, Figures before, Figures left) {
+record Instalment(
+    Details details,
+    String hash,
+    Instant settledAt,
+    Figures before,
+    Figures left,
+    boolean knowsAmountLeft) {
   record Figures(BigDecimal quantity, BigDecimal amount) {
     private Figures(String quantity, String amount) {
       this(new BigDecimal(quantity), new BigDecimal(amount));
@@ -36,7 +43,7 @@ record Instalment(Details details, String hash, Instant settledAt, Figures befor
     Details whole = new Details(state, market);
     Figures total =
         new Figures(parts.settledQuantity(), parts.settledAmount())
-            .plus(new Figures(parts.remainingQuantity(), parts.remainingAmount()));
+            .plus(new Figures(parts.remainingQuantity(), requireNonNullElse(parts.remainingAmount(), "0")));
     Figures before = new Figures("0", "0");
     List<Instalment> all = new ArrayList<>();
     for (Parts.Part part : parts.settled()) {
@@ -49,7 +56,7 @@ record Instalment(Details details, String hash, Instant settledAt, Figures befor
       Figures after = before.plus(new Figures(part.quantity(), part.amount()));
       all.add(
           new Instalment(
-              whole.of(terms), part.hash(), part.settledAt(), before, total.minus(after)));
+              whole.of(terms), part.hash(), part.settledAt(), before, total.minus(after), parts.remainingAmount() != null));
       before = after;
     }
     return all;
@@ -64,19 +71,12 @@ record Instalment(Details details, String hash, Instant settledAt, Figures befor
     return left.quantity.signum() == 0;
   }
 
-  String text() {
-    return "PARTS: %s settled, %s remaining"
-        .formatted(
-            before.quantity.add(new BigDecimal(details.instruction().quantity())).toPlainString(),
-            left.quantity.toPlainString());
-  }
-
   void writeProgress(Writer out, String within) {
     boolean isFaceAmount =
         details.market().isFaceAmount(requireNonNull(details.instruction().isin()));
     out.quantity(within + "PrevslySttldQty", isFaceAmount, before.quantity.toPlainString());
     out.quantity(within + "RmngToBeSttldQty", isFaceAmount, left.quantity.toPlainString());
     details.writeCash(out, within + "PrevslySttldAmt", before.amount.toPlainString());
-    details.writeCash(out, within + "RmngToBeSttldAmt", left.amount.toPlainString());
+    details.writeCash(out, within + "RmngToBeSttldAmt", knowsAmountLeft ? left.amount.toPlainString() : null);
   }
 }

@@ -98,7 +98,7 @@ public final class Semt017 {
     if (share != null) {
       share.writeParties(out, "TxDtls/");
     }
-    out.put("TxDtls/TxAddtlDtls", booking.instalment(market).map(Instalment::text).orElse(null));
+    out.put("TxDtls/TxAddtlDtls", booking.progress());
   }
 
   private static @Nullable String typeOf(Statement.Movement movement) {

@@ -25,6 +25,14 @@ public record StatementPage(
       return movement.amount().startsWith("-");
     }
 
+    /** Only for a part of a trade. */
+    @Nullable String progress() {
+      return movement.settledQuantity() == null
+          ? null
+          : "PARTS: %s settled, %s remaining"
+              .formatted(movement.settledQuantity(), movement.remainingQuantity());
+    }
+
     /** The part that it books, if its cause went in parts. */
     Optional<Instalment> instalment(Market market) {
       return cause == null || cause.parts() == null

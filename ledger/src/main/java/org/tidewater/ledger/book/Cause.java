@@ -1,5 +1,8 @@
 package org.tidewater.ledger.book;
 
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.value.Asset;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -53,8 +56,39 @@ public record Cause(
    *
    * @param sharedDepth how many leading segments all its accounts have in common. Only those who
    *     may see that whole group may see the instruction.
+   * @param part only for a part of a trade
    */
-  public record Origin(ClientId client, Reference reference, int sharedDepth) {
+  public record Origin(ClientId client, Reference reference, int sharedDepth, @Nullable Part part) {
+    private static final int HAS_PART = 0x40;
+
+    public Origin(ClientId client, Reference reference, int sharedDepth) {
+      this(client, reference, sharedDepth, null);
+    }
+
+    /** All but its names. */
+    public void writeRest(ByteWriter out) {
+      out.writeByte(sharedDepth | (part == null ? 0 : HAS_PART));
+      if (part != null) {
+        part.security().write(out);
+        out.writeVarint(part.settledUnits()).writeVarint(part.remainingUnits());
+      }
+    }
+
+    public static Origin read(ClientId client, Reference reference, ByteReader in) {
+      int first = in.readByte();
+      return new Origin(client, reference, first & ~HAS_PART, readPart(first, in));
+    }
+
+    public static void skipRest(ByteReader in) {
+      var _ = readPart(in.readByte(), in);
+    }
+
+    private static @Nullable Part readPart(int first, ByteReader in) {
+      return (first & HAS_PART) == 0
+          ? null
+          : new Part(Asset.read(in), in.readVarint(), in.readVarint());
+    }
+
     public static Origin of(ClientId client, Reference reference, Order order) {
       int sharedDepth =
           switch (order) {
@@ -83,6 +117,9 @@ public record Cause(
       return depth;
     }
   }
+
+  /** How far a trade has come with this part. A posting outlasts its instruction, so it says so. */
+  public record Part(Asset security, long settledUnits, long remainingUnits) {}
 
   /** The secret that settled a lock, and the hash that it had to open. */
   public record Proof(HashLock hash, Secret secret) {}

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.book;
 
+import static java.util.Objects.requireNonNullElse;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.ledger.tape.Compact;
@@ -17,7 +18,8 @@ import org.tidewater.protocol.wire.ByteWriter;
  * @param via the child's, if this is its omnibus. Otherwise see {@link #ownCode}
  * @param seal the parent's
  * @param decision at a root, with the payer's posting of a trade
- * @param rebuilt whether a rebuild made the posting, which is then not in the order of any link
+ * @param returned null unless a rebuild made the posting, which is then not in the order of any
+ *     link. For an institution's debit, its own via as the parent gave that back
  * @param scope who decided it, where an institution or a fund could not otherwise tell
  */
 public record Receipt(
@@ -25,7 +27,7 @@ public record Receipt(
     Via via,
     Seal seal,
     @Nullable Decision decision,
-    boolean rebuilt,
+    @Nullable Via returned,
     @Nullable Scope scope) {
   // Flags below the cut-off's distance from the posting's time.
   private static final int HAS_VIA = 1;
@@ -37,8 +39,15 @@ public record Receipt(
   /** No ledger keeps both, so a scope is stored as a decision at a position that no link has. */
   private static final long SCOPE_FOLLOWS = 0;
 
+  /** Likewise for a returned via. A flag then says whether a decision or a scope follows it. */
+  private static final long VIA_FOLLOWS = Long.MAX_VALUE;
+
   /** The position of a trade's DECIDED on the roots' link, and the other root's memo. */
   public record Decision(long position, Memo memo) {}
+
+  public boolean rebuilt() {
+    return returned != null;
+  }
 
   /** Of a rebuilt debit that is no child's: the {@link HolderCode} of the instruction that paid. */
   public int ownCode() {
@@ -46,17 +55,24 @@ public record Receipt(
   }
 
   public void write(long postedMillis, ByteWriter out) {
+    Via kept = requireNonNullElse(returned, Via.NONE);
+    boolean hasMore = decision != null || scope != null;
     int flags =
         (via.isPresent() ? HAS_VIA : 0)
             | (seal.isPresent() ? HAS_SEAL : 0)
-            | (decision != null || scope != null ? HAS_DECISION : 0)
-            | (rebuilt ? REBUILT : 0);
+            | (hasMore || kept.isPresent() ? HAS_DECISION : 0)
+            | (rebuilt() ? REBUILT : 0);
     Compact.writeNear((cutoff.epochMillis() - postedMillis) << FLAG_BITS | flags, 0, out);
     if (via.isPresent()) {
       via.write(out);
     }
     if (seal.isPresent()) {
       seal.write(out);
+    }
+    if (kept.isPresent()) {
+      Compact.writeNumber(VIA_FOLLOWS, out);
+      kept.write(out);
+      out.writeBoolean(hasMore);
     }
     if (decision != null) {
       Compact.writeNumber(decision.position(), out);
@@ -73,12 +89,18 @@ public record Receipt(
     Seal seal = (word & HAS_SEAL) == 0 ? Seal.NONE : Seal.read(in);
     boolean hasMore = (word & HAS_DECISION) != 0;
     long position = hasMore ? Compact.readNumber(in) : SCOPE_FOLLOWS;
+    Via returned = Via.NONE;
+    if (position == VIA_FOLLOWS) {
+      returned = Via.read(in);
+      hasMore = in.readBoolean();
+      position = hasMore ? Compact.readNumber(in) : SCOPE_FOLLOWS;
+    }
     return new Receipt(
         new Cutoff(postedMillis + (word >> FLAG_BITS)),
         via,
         seal,
         position == SCOPE_FOLLOWS ? null : new Decision(position, Memo.read(in)),
-        (word & REBUILT) != 0,
+        (word & REBUILT) == 0 ? null : returned,
         hasMore && position == SCOPE_FOLLOWS ? Scope.read(in) : null);
   }
 }

@@ -35,11 +35,16 @@ public record Match(
   /**
    * What settles, which may differ from what this side instructed.
    *
-   * @param cashUnits the seller's amount, or 0 if no cash moves
+   * @param cashUnits the seller's amount. It is 0 if no cash moves, or if a buyer has lost it and
+   *     found only some parts
    * @param deadline the earlier of the two
    * @param date as in {@link SettlementDate#orLater}
    */
   public record Agreed(long cashUnits, Deadline deadline, SettlementDate date) {
+    public boolean hasAmount() {
+      return cashUnits != 0;
+    }
+
     /** Whether neither side has stated a time or a deadline. */
     public boolean isByTheDay() {
       return date.isDayThatEndsAt(deadline.epochMillis() - Order.Settle.MOST_LATE_MILLIS);

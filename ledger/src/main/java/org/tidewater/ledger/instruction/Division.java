@@ -19,8 +19,13 @@ public record Division(
     @Nullable PartOffer own, @Nullable PartOffer theirs, int link, @Nullable Progress progress) {
   public static final Division NONE = new Division(null, null, 0, null);
 
-  /** The whole trade, and what has settled before its live part. */
-  public record Progress(long quantity, long cashUnits, Match.Parts done) {
+  /**
+   * The whole trade, and what has settled before its live part.
+   *
+   * @param knowsAmount false for a buyer that has lost its match. Its {@code cashUnits} then serve
+   *     only to seek its parts, and no client may be shown them
+   */
+  public record Progress(long quantity, long cashUnits, boolean knowsAmount, Match.Parts done) {
     /** That of its live part, from 0. */
     public int number() {
       return done.settled().size();
@@ -45,20 +50,17 @@ public record Division(
     /** With one more part settled. That shows such a buyer more of the amount. */
     Progress after(Match.Part part) {
       Match.Parts next = done.and(part);
-      return new Progress(
-          quantity,
-          next.quantity() == quantity
-              ? next.cashUnits()
-              : Math.max(cashUnits, next.cashUnits() + 1),
-          next);
+      return next.quantity() == quantity
+          ? new Progress(quantity, next.cashUnits(), true, next)
+          : new Progress(quantity, Math.max(cashUnits, next.cashUnits() + 1), knowsAmount, next);
     }
 
     private void write(ByteWriter out) {
-      done.write(out.writeVarint(quantity).writeVarint(cashUnits));
+      done.write(out.writeVarint(quantity).writeVarint(cashUnits).writeBoolean(knowsAmount));
     }
 
     private static Progress read(ByteReader in) {
-      return new Progress(in.readVarint(), in.readVarint(), Match.Parts.read(in));
+      return new Progress(in.readVarint(), in.readVarint(), in.readBoolean(), Match.Parts.read(in));
     }
   }
 

@@ -173,7 +173,16 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
   }
 
   public Cause.Origin origin() {
-    return new Cause.Origin(client(), reference(), details().sharedDepth());
+    return new Cause.Origin(client(), reference(), details().sharedDepth(), livePart());
+  }
+
+  private Cause.@Nullable Part livePart() {
+    Division.Progress before = division().progress();
+    if (before == null) {
+      return null;
+    }
+    long settled = before.done().quantity() + units(securities());
+    return new Cause.Part(asset(securities()), settled, before.quantity() - settled);
   }
 
   public int weight() {

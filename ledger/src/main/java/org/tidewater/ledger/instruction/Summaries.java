@@ -74,12 +74,18 @@ public final class Summaries {
             || row.pairing() == Pairing.PAIRED
             || row.pairing() == Pairing.UNANSWERED;
     return new Match(
-        row.isMatched() ? agreed(row) : null,
+        row.isMatched() ? asKnown(agreed(row), progress) : null,
         hasConfirmed && !row.isMatched(),
         row.counterpartyCancels(),
         row.original(),
         earlier == null ? 0 : earlier.replacedMillis(),
         progress == null ? null : progress.done().ending(rest));
+  }
+
+  private static Match.Agreed asKnown(Match.Agreed agreed, Division.@Nullable Progress progress) {
+    return progress == null || progress.knowsAmount()
+        ? agreed
+        : new Match.Agreed(0, agreed.deadline(), agreed.date());
   }
 
   public static Match.Agreed agreed(InstructionRow row) {

@@ -14,21 +14,38 @@ import org.tidewater.ledger.section.Section;
  * where liquidity matters more than that, as for a firm's own accounts. See journal/parts.md.
  */
 public final class PartialPolicies extends SubtreeSettings<Boolean> {
-  private record Stored(long revision, Map<String, Boolean> policies) {}
+  private record Stored(long revision, Map<String, Boolean> policies, boolean wereEverAllowed) {}
+
+  private boolean wereEverAllowed;
 
   PartialPolicies() {
     super(false, Field.PARTIALS_REVISION);
   }
 
   Result change(Command.SetPartials change, Book book) {
-    return change(change.subtree(), change.isOn(), change.revision(), book);
+    Result result = change(change.subtree(), change.isOn(), change.revision(), book);
+    wereEverAllowed |= Boolean.TRUE.equals(change.isOn()) && !(result instanceof Result.Refused);
+    return result;
+  }
+
+  /** Books that were lost had allowed them. */
+  void notePartFound() {
+    wereEverAllowed = true;
+  }
+
+  /** If not, no posting here is of a part. */
+  public boolean wereEverAllowed() {
+    return wereEverAllowed;
   }
 
   Section section() {
     return Section.ofRecord(
         "partial-policies",
         Stored.class,
-        () -> new Stored(revision().number(), copy()),
-        stored -> restore(stored.revision(), stored.policies()));
+        () -> new Stored(revision().number(), copy(), wereEverAllowed),
+        stored -> {
+          restore(stored.revision(), stored.policies());
+          wereEverAllowed = stored.wereEverAllowed();
+        });
   }
 }

@@ -241,7 +241,10 @@ public final class Partials {
 
   private static Progress startOf(InstructionRow row, long step) {
     return new Progress(
-        row.units(row.securities()), row.cashUnits(), new Match.Parts(step, List.of(), null));
+        row.units(row.securities()),
+        row.cashUnits(),
+        row.securities() == OUT || row.isMatched(),
+        new Match.Parts(step, List.of(), null));
   }
 
   /** For one that {@link InstructionRow#awaitsNextPart}. */
@@ -284,6 +287,7 @@ public final class Partials {
     long quantity = unitsIn(Tree.SECURITIES, legs, row.units(row.securities()));
     long cashUnits = unitsIn(Tree.CASH, legs, row.cashUnits());
     Progress progress = requireNonNullElse(row.division().progress(), startOf(row, quantity));
+    policies.notePartFound();
     allocator.leave(row);
     dues.restate(
         row,

@@ -251,10 +251,11 @@ final class LineReader {
     if (its != null) {
       its.reference = reference;
     }
-    int sharedDepth = in.readByte();
-    return isWanted
-        ? new Cause.Origin(known(client), reference.get(Reference::new), sharedDepth)
-        : null;
+    if (!isWanted) {
+      Cause.Origin.skipRest(in);
+      return null;
+    }
+    return Cause.Origin.read(known(client), reference.get(Reference::new), in);
   }
 
   private @Nullable JournalLine readVersionOnePosting(int flags, ByteReader in) {

@@ -230,7 +230,7 @@ final class LineWriter {
       int length = repeated ? 0 : reference.length;
       Compact.writeNumber(length, line);
       line.writeRaw(reference, 0, length);
-      line.writeByte(origin.sharedDepth());
+      origin.writeRest(line);
     }
   }
 

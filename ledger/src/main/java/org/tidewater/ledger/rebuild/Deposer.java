@@ -1,5 +1,6 @@
 package org.tidewater.ledger.rebuild;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -348,7 +349,7 @@ final class Deposer {
                   .seal(new Seals.Subject(holder, position, attempt, kind, direction, leg), other);
       return new Testimony.Posted(position, settlement, receipt.via(), seal, scope);
     }
-    // A rebuilt debit's via could differ from its lock's, and so show whether a fund paid.
+    // A rebuilt debit's via is the parent's own word. One made anew could show that a fund paid.
     Via via =
         isHub || (settlement.isDebit() && !receipt.rebuilt())
             ? context
@@ -357,7 +358,7 @@ final class Deposer {
                     HolderCode.forParent(holder, config.role()),
                     attempt.hash(),
                     settlement.isDebit() ? attempt.cutoff().epochMillis() : 0)
-            : Via.NONE;
+            : requireNonNullElse(receipt.returned(), Via.NONE);
     return new Testimony.Posted(
         position, settlement, via, receipt.seal(), Scopes.forParent(config, scope));
   }

@@ -55,6 +55,7 @@ final class Due {
 
   private static final int LOCAL = 1;
   private static final int HAS_SCOPE = 2;
+  private static final int HAS_RETURNED = 4;
 
   final Settlement settlement;
   final boolean local;
@@ -76,6 +77,9 @@ final class Due {
 
   /** A child's as it came, or the plain code of the own instruction that locked it. */
   Via via = Via.NONE;
+
+  /** As in {@link Receipt#returned}. */
+  Via returned = Via.NONE;
 
   /** The position that this ledger's journal gives for it. */
   long bookedPosition;
@@ -123,12 +127,12 @@ final class Due {
     return new SuspenseEntry.Placing(
         local ? 0 : abovePosition,
         bookedPosition,
-        new Receipt(attempt().cutoff(), via, seal, decision, true, scope));
+        new Receipt(attempt().cutoff(), via, seal, decision, returned, scope));
   }
 
   void write(ByteWriter out) {
     settlement.write(out);
-    out.writeByte((local ? LOCAL : 0) | (scope == null ? 0 : HAS_SCOPE))
+    out.writeByte((local ? LOCAL : 0) | (scope == null ? 0 : HAS_SCOPE) | (returned.isPresent() ? HAS_RETURNED : 0))
         .writeEnum(stage)
         .writeInt(holder)
         .writeInt(other);
@@ -136,6 +140,9 @@ final class Due {
     via.write(out);
     if (scope != null) {
       scope.write(out);
+    }
+    if (returned.isPresent()) {
+      returned.write(out);
     }
   }
 
@@ -152,6 +159,7 @@ final class Due {
     due.seal = Seal.read(in);
     due.via = Via.read(in);
     due.scope = (flags & HAS_SCOPE) == 0 ? null : Scope.read(in);
+    due.returned = (flags & HAS_RETURNED) == 0 ? Via.NONE : Via.read(in);
     return due;
   }
 }

@@ -143,6 +143,9 @@ final class Evidence {
                     .holderOf(posted.via(), settlement.attempt(), settlement.direction())));
         due.abovePosition = posted.position();
         due.seal = posted.seal();
+        if (settlement.isDebit() && !context.config().role().isHub()) {
+          due.returned = posted.via();
+        }
         due.learn(Scopes.fromParent(context.config(), posted.scope()));
       }
       case Testimony.Awaited leg when from.isChild -> await(leg, HolderCode.of(from.name()));

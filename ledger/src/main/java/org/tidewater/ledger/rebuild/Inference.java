@@ -1,5 +1,7 @@
 package org.tidewater.ledger.rebuild;
 
+import org.tidewater.protocol.value.Via;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
@@ -119,6 +121,7 @@ final class Inference {
             && evidence.duesOf(one.key().hash()).stream().noneMatch(one::fits)) {
           due.stage = Due.Stage.SUSPENDED;
           due.abovePosition = stray.posting().parentPosition();
+          due.returned = requireNonNullElse(stray.posting().receipt().returned(), Via.NONE);
           evidence.dues.put(Due.Key.of(due.settlement, due.local), due);
         }
       }
@@ -127,20 +130,14 @@ final class Inference {
 
   /**
    * A payer's word is enough if the receiver says the same, or is silent and the payer is certain.
-   * Otherwise an operator must rule, and the amount is the receiver's if that has given one.
+   * Otherwise an operator must rule, and the amount is the receiver's.
    */
   void findLeg(Testimony.Decided trade, Searches searches, boolean isRuled) {
     HashLock hash = trade.decision().attempt().hash();
-    List<Seeker> receivers =
-        Stream.concat(
-                searches.seekers(hash, Direction.IN).stream(),
-                evidence.assertedOf(hash).stream()
-                    .filter(one -> !one.pays() && isLegless(one))
-                    .map(one -> new Seeker(one.code(), one.leg(), true)))
-            .toList();
+    List<Seeker> receivers = receiversOf(hash, searches);
     List<Leg> owed = receivers.stream().map(Seeker::leg).toList();
     for (Seeker payer : searches.seekers(hash, Direction.OUT)) {
-      if ((owed.isEmpty() ? payer.knowsAmount() || isRuled : owed.contains(payer.leg()))
+      if ((owed.isEmpty() ? payer.knowsAmount() : owed.contains(payer.leg()))
           && !hasLeg(trade)
           && (payer.holder() == HolderCode.OWN
               || canPay(witnesses.childWith(payer.holder()), payer.leg()))) {
@@ -151,6 +148,16 @@ final class Inference {
       var _ =
           pay(trade, receivers.getFirst().leg(), HolderCode.UNKNOWN, receivers.getFirst().holder());
     }
+  }
+
+  /** Those who own up to receiving the lost leg of the trade under this hash. */
+  List<Seeker> receiversOf(HashLock hash, Searches searches) {
+    return Stream.concat(
+            searches.seekers(hash, Direction.IN).stream(),
+            evidence.assertedOf(hash).stream()
+                .filter(one -> !one.pays() && isLegless(one))
+                .map(one -> new Seeker(one.code(), one.leg(), true)))
+        .toList();
   }
 
   /** An operator has given the leg. A side that nobody seeks in that amount goes to suspense. */

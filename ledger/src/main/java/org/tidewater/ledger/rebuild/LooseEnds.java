@@ -451,6 +451,10 @@ final class LooseEnds {
     Boolean earlier = evidence.rulings.get(word.hash());
     Inference inference = inference();
     Testimony.Decided legless = word.settled() ? evidence.legless.get(word.hash()) : null;
+    if (legless != null && inference.receiversOf(word.hash(), searches).isEmpty()) {
+      // A payer that is sure of the amount has needed no ruling.
+      return new Result.Refused(Refusal.AMOUNT_UNPROVED, Field.HASH);
+    }
     if (earlier == null || earlier != word.settled()) {
       Refusal refusal =
           evidence.holds(word.hash()) && !searches.awaitsParent(word.hash())

@@ -116,7 +116,7 @@ final class Bookkeeper {
             record.via(),
             above,
             decision,
-            false,
+            /* returned= */ null,
             isFund ? record.scope() : null));
   }
 

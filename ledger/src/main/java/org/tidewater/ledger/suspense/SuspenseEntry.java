@@ -48,7 +48,7 @@ public record SuspenseEntry(
 
     static Placing inside(Settlement settlement, @Nullable Scope scope) {
       return new Placing(
-          0, 0, new Receipt(settlement.attempt().cutoff(), Via.NONE, Seal.NONE, null, true, scope));
+          0, 0, new Receipt(settlement.attempt().cutoff(), Via.NONE, Seal.NONE, null, Via.NONE, scope));
     }
 
     public Cause causeOf(Settlement settlement, Cause.@Nullable Origin origin) {
@@ -78,7 +78,7 @@ public record SuspenseEntry(
    */
   Cause.@Nullable Origin hiddenOrigin() {
     Cause.Origin origin = owner == null ? null : owner.origin();
-    return origin == null ? null : new Cause.Origin(origin.client(), origin.reference(), 0);
+    return origin == null ? null : new Cause.Origin(origin.client(), origin.reference(), 0, origin.part());
   }
 
   SuspenseEntry ownedBy(Owner found) {
@@ -120,7 +120,7 @@ public record SuspenseEntry(
         (origin, _) -> {
           origin.client().write(out);
           origin.reference().write(out);
-          out.writeByte(origin.sharedDepth());
+          origin.writeRest(out);
         });
   }
 
@@ -138,6 +138,6 @@ public record SuspenseEntry(
     return new Owner(
         new Split(asset, in.readList(_ -> new Allocation(AccountPath.read(in), Amount.read(in)))),
         in.readNullable(
-            _ -> new Cause.Origin(ClientId.read(in), Reference.read(in), in.readByte())));
+            _ -> Cause.Origin.read(ClientId.read(in), Reference.read(in), in)));
   }
 }

@@ -1,5 +1,6 @@
 package org.tidewater.server.statement;
 
+import java.util.stream.Stream;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -30,15 +31,20 @@ public final class StatementCsv implements StatementWriter {
           "parent_position",
           "child_position");
 
+  /** Only where parts have ever been allowed, so that other ledgers' files keep their shape. */
+  private static final List<String> OF_PARTS = List.of("settled_quantity", "remaining_quantity");
+
+  private final List<String> columns;
   private final CsvWriter csv;
 
-  public StatementCsv(OutputStream out) {
+  public StatementCsv(OutputStream out, boolean mayHaveParts) {
+    columns = mayHaveParts ? Stream.concat(COLUMNS.stream(), OF_PARTS.stream()).toList() : COLUMNS;
     csv = CsvWriter.builder().build(out, StandardCharsets.UTF_8);
   }
 
   @Override
   public void open(Statement.Heading heading, List<Statement.Balance> opening) {
-    csv.writeRecord(COLUMNS);
+    csv.writeRecord(columns);
     write("start", heading.from(), null, text(heading.account()), heading.asset());
     opening.forEach(held ->
         write(
@@ -66,7 +72,7 @@ public final class StatementCsv implements StatementWriter {
         text(movement.reference()),
         movement.hash(),
         movement.parentPosition(),
-        movement.childPosition());
+        movement.childPosition(), movement.settledQuantity(), movement.remainingQuantity());
   }
 
   @Override
@@ -84,7 +90,7 @@ public final class StatementCsv implements StatementWriter {
 
   private void write(@Nullable Object... cells) {
     CsvWriter.CsvWriterRecord row = csv.writeRecord();
-    for (int column = 0; column < COLUMNS.size(); column++) {
+    for (int column = 0; column < columns.size(); column++) {
       row.writeField(column < cells.length ? Objects.toString(cells[column], "") : "");
     }
     row.endRecord();

@@ -97,6 +97,7 @@ public final class StatementViews {
     AccountPath top = viewer.top();
     Cause.Origin origin = cause.origin();
     boolean hidden = top != null && origin != null && origin.sharedDepth() < top.depth();
+    Cause.Part part = hidden || origin == null ? null : origin.part();
     return new Statement.Movement(
         time(posting.timeMillis()),
         top == null ? posting.sequence() : null,
@@ -109,7 +110,9 @@ public final class StatementViews {
         hidden || origin == null ? null : origin.reference().value(),
         hidden || cause.proof() == null ? null : cause.proof().hash().toString(),
         top != null || cause.parentPosition() == 0 ? null : cause.parentPosition(),
-        cause.childPosition() == 0 ? null : cause.childPosition());
+        cause.childPosition() == 0 ? null : cause.childPosition(),
+        part == null ? null : Decimals.format(part.security(), part.settledUnits()),
+        part == null ? null : Decimals.format(part.security(), part.remainingUnits()));
   }
 
   private static String time(long millis) {

@@ -76,6 +76,7 @@ public final class MatchViews {
   static @Nullable String matchedAmount(Instruction instruction) {
     Match.Agreed agreed = agreed(instruction);
     return agreed != null
+            && agreed.hasAmount()
             && instruction.order() instanceof Order.Settle order
             && order.cash() != null
         ? Decimals.format(order.cash().asset(), agreed.cashUnits())

@@ -49,12 +49,13 @@ final class PartViews {
               Instant.ofEpochMilli(part.settledMillis())));
       interest = upTo;
     }
+    Match.Agreed agreed = requireNonNull(match.agreed());
     return new Parts(
         Decimals.format(security, parts.step()),
         Decimals.format(security, units),
         Decimals.format(currency, parts.cashUnits()),
         Decimals.format(security, securities.units() - units),
-        Decimals.format(currency, requireNonNull(match.agreed()).cashUnits() - parts.cashUnits()),
+        agreed.hasAmount() ? Decimals.format(currency, agreed.cashUnits() - parts.cashUnits()) : null,
         unlessZero(currency, order.accruedUnits() - interest),
         parts.rest() == null ? null : InstructionViews.status(parts.rest()),
         settled);

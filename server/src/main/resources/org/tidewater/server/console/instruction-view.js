@@ -167,7 +167,7 @@ function terms(state) {
   const { action, securities, cash, account } = summary(state);
   const given = state.instruction ?? {};
   const { parts } = state;
-  const inParts = (quantity, amount) => [leg({ asset: given.isin, amount: quantity }), ' for ', leg({ asset: given.currency, amount })];
+  const inParts = (quantity, amount) => [leg({ asset: given.isin, amount: quantity }), ' for ', amount ? leg({ asset: given.currency, amount }) : 'an amount that was lost with the match'];
   const paysApart = given.isin && (given.cash_allocations || (given.cash_account && given.cash_account !== given.securities_account));
   const rows = [
     [action, [leg(securities), securities && cash && ' for ', leg(cash)]],

@@ -1,5 +1,7 @@
 package org.tidewater.server.translate;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -90,6 +92,20 @@ class LostRowsTest {
     assertThat(throughAFile(List.of(parts.remainderOf(whole))))
         .extracting(InstructionRequest::amount)
         .containsExactly("0.01");
+  }
+
+  /** The parts show that the seller's amount was 3,333.32 or 3,333.33. */
+  @ParameterizedTest
+  @CsvSource({"3332.00, 1909.38", "3333.33, 1909.39", "3335.00, 1909.39", "1400.00, 1909.38"})
+  void aRestWhoseAmountWasLostIsPricedByItsParts(String own, String rest) throws IOException {
+    InstructionRequest whole =
+        sale("lost").byName("birch").build().with(InstructionField.AMOUNT, own);
+    Parts parts = new Parts("11", "44", "1423.94", "59", null, null, null, List.of());
+
+    assertThat(parts.remainderOf(whole).amount()).isNull();
+    assertThat(throughAFile(List.of(parts.anew(whole))))
+        .map(row -> row.quantity() + " for " + row.amount())
+        .containsExactly("59 for " + rest);
   }
 
   @Test

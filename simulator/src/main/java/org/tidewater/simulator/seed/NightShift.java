@@ -1,5 +1,6 @@
 package org.tidewater.simulator.seed;
 
+import org.tidewater.ledger.rebuild.Rebuild;
 import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 
@@ -206,7 +207,7 @@ final class NightShift {
       if (books.isFrozen()
           || books.recovery().mayBeRebuilt()
           || !stopped.isEmpty()
-          || !books.rebuild().held().isEmpty()) {
+          || !books.rebuild().held().stream().allMatch(held -> awaitsItsSeller(held, books))) {
         troubles.add(
             "%s is %s, asks %s, has no link to %s, holds %s, and raised %s"
                 .formatted(
@@ -219,6 +220,14 @@ final class NightShift {
       }
     }
     return troubles;
+  }
+
+  /** Only a buyer has claimed its lost amount, so the ledger refuses a ruling until desks claim. */
+  private static boolean awaitsItsSeller(Rebuild.Held held, LedgerReader books) {
+    return books.config().role() == Role.CENTRAL_BANK
+        && books.rebuild().held().stream()
+            .filter(one -> one.hash().equals(held.hash()))
+            .allMatch(one -> one.isSought() && one.saidSettled() && one.direction() == Direction.OUT);
   }
 
   private void decideWhatIsHeld(LedgerName ledger) {

@@ -89,8 +89,6 @@ final class ShortTrades {
   /** By these a buyer expects enough to finish paying. Nobody pays them. */
   private final List<Paper> receipts = new ArrayList<>();
 
-  private boolean amountsMayDiffer = true;
-
   private int day;
 
   ShortTrades(Dice dice) {
@@ -141,8 +139,6 @@ final class ShortTrades {
   /** One party or more goes back to a backup, and perhaps ledgers above them too. */
   void runThroughALoss() {
     simulation.oracle().transcript().stop();
-    // These operators rule on a lost amount before the seller has claimed, and so take the buyer's.
-    amountsMayDiffer = dice.fork("tolerance").percent(40);
     open(false);
     trades.forEach(trade -> instruct(trade, _ -> {}));
     List<LedgerName> victims = new ArrayList<>(dice.shuffled(firms).subList(0, dice.between(1, 3)));
@@ -150,7 +146,6 @@ final class ShortTrades {
     cluster.topology().names().stream()
         .filter(one -> !firms.contains(one) && dice.percent(percent))
         .forEach(victims::add);
-    victims.removeIf(one -> amountsMayDiffer && one.equals(cluster.topology().root(Tree.CASH)));
     Map<LedgerName, byte[]> backups = new LinkedHashMap<>();
     for (LedgerName victim : dice.shuffled(victims)) {
       simulation.runFor(dice.nextInt(START_MILLIS / victims.size()));
@@ -180,7 +175,7 @@ final class ShortTrades {
   }
 
   /**
-   * An operator takes the seller's word for cash that is lost, and asks both desks for the size of
+   * An operator rules on lost cash as soon as anybody claims it, and asks both desks for the size of
    * a first part that its cash does not show.
    */
   private void stateLostLegs() {
@@ -190,7 +185,7 @@ final class ShortTrades {
     }
     LedgerName cashRoot = cluster.topology().root(Tree.CASH);
     cluster.books(cashRoot).rebuild().held().stream()
-        .filter(held -> held.isSought() && held.saidSettled() && held.direction() == Direction.IN)
+        .filter(held -> held.isSought() && held.saidSettled())
         .forEach(held -> trail.operate(cashRoot, new Clearing.Decide(held.hash(), true)));
     for (Rebuild.Held held : cluster.books(depository).rebuild().held()) {
       for (Trade trade : trades) {
@@ -240,11 +235,6 @@ final class ShortTrades {
     simulation.runUntil("the accounts are funded", trail::isAnswered);
   }
 
-  private int asTheBuyerHasIt(int amount) {
-    int difference = dice.percent(30) ? dice.between(-2, 150) : 0;
-    return amountsMayDiffer ? amount + difference : amount;
-  }
-
   private static AccountPath accountOf(LedgerName firm, int number) {
     return new AccountPath(ClientHistory.marker(firm) + "short" + number);
   }
@@ -280,7 +270,7 @@ final class ShortTrades {
           new Order.Settle(
                   sells ? Side.DELIVER : Side.RECEIVE,
                   Split.of(SHARES, new Amount(quantity), account),
-                  Split.of(CASH, new Amount(sells ? amount : asTheBuyerHasIt(amount)), account),
+                  Split.of(CASH, new Amount(amount + (!sells && dice.percent(30) ? dice.between(-2, 150) : 0)), account),
                   deadline,
                   Scope.NETWORK,
                   0,

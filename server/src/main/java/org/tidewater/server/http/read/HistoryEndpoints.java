@@ -59,7 +59,7 @@ public final class HistoryEndpoints {
 
   /** One look at the books: the account, and the journal up to that moment. */
   private record Look(
-      Balances account, AccountHistory postings, long logMillis, @Nullable Long linkPosition) {}
+      Balances account, AccountHistory postings, long logMillis, @Nullable Long linkPosition, boolean mayHaveParts) {}
 
   private record Finished(Balances account, FinishedListing listing) {}
 
@@ -84,7 +84,7 @@ public final class HistoryEndpoints {
                 whetherReadable(ledger, read),
                 ledger.historyOf(read.account()),
                 ledger.nowMillis(),
-                linkPosition(ledger, read.account())),
+                linkPosition(ledger, read.account()), ledger.partialPolicies().wereEverAllowed()),
         reply,
         look -> {
           if (reply.isOver()) {
@@ -113,7 +113,7 @@ public final class HistoryEndpoints {
                   wholeUntilMillis,
                   read.consistency(),
                   look.linkPosition());
-          send(caller, reply, format, heading, () -> look.postings().statement(query));
+          send(caller, reply, format, heading, look.mayHaveParts(), () -> look.postings().statement(query));
         });
   }
 
@@ -122,6 +122,7 @@ public final class HistoryEndpoints {
       Reply reply,
       Statement.Format format,
       Statement.Heading heading,
+      boolean mayHaveParts,
       Supplier<StatementReader> reader) {
     StatementViews views = new StatementViews(caller.subtree());
     String name = "statement-" + heading.ledger();
@@ -132,7 +133,7 @@ public final class HistoryEndpoints {
               .sendFromDisk(out -> views.write(heading, reader.get(), new StatementJson(out)));
       case CSV ->
           new DownloadReply(caller, reply, CSV, name + ".csv")
-              .sendFromDisk(out -> views.write(heading, reader.get(), new StatementCsv(out)));
+              .sendFromDisk(out -> views.write(heading, reader.get(), new StatementCsv(out, mayHaveParts)));
       case SEMT017, CAMT054 -> {
         IsoStatements iso = new IsoStatements(caller, reply);
         new DownloadReply(caller, reply, HttpHeaderValues.APPLICATION_XML.toString(), name + ".xml")
