@@ -188,7 +188,7 @@ Over 200 seeds of `thin-market` on bare ledgers without pauses, the mean share i
 A link is stalled when its neighbour has acknowledged nothing for 2 s. The stalled ledger's parent then withdraws every EXPECT from that branch, so that nobody locks for it, and a party that had already locked
 is refunded within 10 s. Its children keep the locks that they have sent up, and start no more. When it returns, the refunded trades retry over up to four seconds.
 
-A child's [limit on locks](../docs/internals/architecture.md#bounds) falls at each level below a root, so a stalled child cannot use up its parent's and stop its siblings.
+A child's [limit on locks](../docs/reference/settings.md#limits) falls at each level below a root, so a stalled child cannot use up its parent's and stop its siblings.
 
 `./tidewater scenario stalled-custodian` pauses a custodian for 30 s with 20,000 locks open. It demands that every trade settles in the end, and that other trades on the same bank and accounts keep 95% of
 their rate with a p99 within 1 s. That [needs cores to spare](liquidity-lockup.md#the-stall-scenario-on-a-busy-machine).
