@@ -175,6 +175,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [The rigs apart from the node](rigs-apart.md) | How are the test rigs kept out of the jar that holds money, and which checks stay twice? |
 | [Quick CI](quick-ci.md) | How do all the checks run in a quarter of an hour? |
 | [Bugs](bugs.md) | Which real bugs were found, and by what? Those since 0.2.0 have [a page each](bugs) |
+| [What each release fixed](fixed-by-release.md) | Which bugs did 0.3.0, 0.4.0 and 0.5.0 mend? |
 | [What 0.6.0 costs](cost-of-0.6.md) | Did its fixes slow the burst? |
 | [What the fixes of 0.3.0 cost](cost-of-the-fixes.md) | Did they slow a trade, and what do they refuse? |
 | [What the keeper and the index cost](cost-of-the-keeper-and-index.md) | Does the burst still run, and at what price? |
