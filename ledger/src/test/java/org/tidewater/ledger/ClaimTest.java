@@ -130,7 +130,8 @@ class ClaimTest extends LostSpanFixture {
     if (isClaimedBetween) {
       assertSettled(claim(tries.getLast()));
     }
-    net.restoreTwin("beta");
+    // Any sooner, the bank's loss would set it back too.
+    net.pass(3_700_000);
     rebuild("bank2");
     rebuild("beta");
 
