@@ -292,13 +292,17 @@ class RebuildByNameTest extends RebuildFixture {
     assertSettled(claim("beta", purchase));
   }
 
-  @Test
-  void ifTheSellerNeverComesOnlyTheOperatorCanTakeTheBuyersAmount() {
-    Map<String, Command.Instruct> orders = settleAndForgetTheCash(400, "");
+  @ParameterizedTest
+  @ValueSource(longs = {400, 390})
+  void ifTheSellerNeverComesTheOperatorStatesItsAmount(long buyersCents) {
+    Map<String, Command.Instruct> orders = settleAndForgetTheCash(buyersCents, "");
     claimAt("beta", orders);
     assertThat(net.balance("beta", EURO)).isEqualTo(1_000);
 
-    decideThatItSettled();
+    HashLock hash = heldAtCashRoot().getFirst().hash();
+    assertThat(net.apply("C", new Clearing.StateLeg(hash, new Leg(EURO, new Amount(400)))))
+        .isEqualTo(Result.DONE);
+    net.pass(1_000);
 
     assertSettled(claim("beta", orders.get("beta")));
     claimAt("alpha", orders);
