@@ -1,5 +1,6 @@
 package org.tidewater.replica;
 
+import org.tidewater.replica.port.ThreadTime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -40,6 +41,15 @@ final class Machine implements Background, Clock, Observer {
 
   int stolenPercent;
   int busyPercent;
+
+  /** The share of the time in which its loop wants a processor, and the share of that it gets. */
+  int wantedPercent = 10;
+
+  int grantedPercent = 100;
+
+  /** If set, it reads its input and turns only so often. */
+  int turnMillis;
+
   boolean paused;
   boolean backgroundHeld;
 
@@ -51,7 +61,11 @@ final class Machine implements Background, Clock, Observer {
   private final Rig rig;
   private final ArrayDeque<Runnable> background = new ArrayDeque<>();
   private Map<LedgerName, Position> marks = Map.of();
+  private final ArrayDeque<Runnable> unread = new ArrayDeque<>();
   private long dueMillis;
+  private long ranMicros;
+  private long deniedMicros;
+  private ThreadTime threadTime = ThreadTime.NONE;
 
   Machine(Rig rig, HostConfig config) {
     this.rig = rig;
@@ -106,6 +120,7 @@ final class Machine implements Background, Clock, Observer {
     }
     host = null;
     background.clear();
+    unread.clear();
   }
 
   void cutPower() {
@@ -137,7 +152,11 @@ final class Machine implements Background, Clock, Observer {
   }
 
   void receive(HostId from, byte[] packet) {
-    host.receive(from, packet);
+    if (turnMillis == 0) {
+      host.receive(from, packet);
+    } else {
+      unread.add(() -> host.receive(from, packet));
+    }
     dueMillis = 0;
   }
 
@@ -152,6 +171,14 @@ final class Machine implements Background, Clock, Observer {
   }
 
   void tick() {
+    ranMicros += wantedPercent * grantedPercent / 10;
+    deniedMicros += wantedPercent * (100 - grantedPercent) / 10;
+    if (turnMillis > 0 && rig.nowMillis % turnMillis != 0) {
+      return;
+    }
+    while (!unread.isEmpty()) {
+      unread.remove().run();
+    }
     if (!backgroundHeld && !background.isEmpty()) {
       background.remove().run();
       dueMillis = 0;
@@ -214,6 +241,14 @@ final class Machine implements Background, Clock, Observer {
   @Override
   public int busyPercent() {
     return busyPercent;
+  }
+
+  @Override
+  public ThreadTime threadTime() {
+    if (rig.nowMillis >= threadTime.atMillis() + 500) {
+      threadTime = new ThreadTime(rig.nowMillis, ranMicros, deniedMicros);
+    }
+    return threadTime;
   }
 
   @Override

@@ -34,9 +34,6 @@ public final class JvmOptions {
           "-XX:TrimNativeHeapInterval=30000",
           "-Dio.netty.leakDetection.level=disabled");
 
-  /** Whoever starts a process that has this among its options gives it a lower priority. */
-  public static final String GIVES_WAY = "-Dtidewater.gives-way=true";
-
   private static final String WARM_UP = "-D" + SelfWarming.PROPERTY + "=20";
   private static final String SPARE_CORES = "-D" + SpareCores.PROPERTY + "=true";
   private static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
@@ -144,19 +141,6 @@ public final class JvmOptions {
    * written, and comes out of the memory that the nodes leave.
    */
   public static List<String> keeperOf(List<String> replicaOptions) {
-    return join(
-        keeperHeap(replicaOptions), replicaOptions.stream().filter(GIVES_WAY::equals).toList());
-  }
-
-  /**
-   * For a leaf among many on a machine. A trade waits for three leaves and a dozen other ledgers,
-   * so those should not wait for a core behind it.
-   */
-  public static List<String> givingWay(List<String> options) {
-    return options.contains(QUICK_COMPILER_ONLY) ? join(options, List.of(GIVES_WAY)) : options;
-  }
-
-  private static List<String> keeperHeap(List<String> replicaOptions) {
     return replicaOptions.contains(QUICK_COMPILER_ONLY)
         ? with(
             "-XX:+UseSerialGC", "-Xms16m", "-Xmx128m", QUICK_COMPILER_ONLY, "-XX:CICompilerCount=1")

@@ -1,7 +1,5 @@
 package org.tidewater.cli.local;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -13,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.disk.WholeFile;
-import org.tidewater.cli.layout.JvmOptions;
 import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.Plan;
 import org.tidewater.server.node.NodeMain;
@@ -23,16 +20,6 @@ import org.tidewater.server.upgrade.Upgrade;
 final class Launcher implements Closeable {
   private static final Path SETSID = Path.of("/usr/bin/setsid");
   private static final Path JAVA = Path.of(System.getProperty("java.home"), "bin", "java");
-
-  private static final Path NICE = Path.of("/usr/bin/nice");
-
-  /** Linux may share processors among sessions first, and then only a session's niceness counts. */
-  private static final List<String> GIVING_WAY =
-      List.of(
-          "sh",
-          "-c",
-          "{ echo 5 >/proc/self/autogroup; } 2>/dev/null; exec " + NICE + " -n 5 \"$@\"",
-          "sh");
 
   private final NetworkFolder folder;
   private final Plan plan;
@@ -66,23 +53,14 @@ final class Launcher implements Closeable {
       reaper = new Reaper();
     }
     Path options = config.resolveSibling(NetworkFolder.JVM_OPTIONS);
-    List<String> command = new ArrayList<>(givesWay(options) ? GIVING_WAY : List.of());
-    command.addAll(List.of(JAVA.toString(), "@" + options, main.getName(), config.toString()));
     ProcessBuilder builder =
-        inOwnSession(command.toArray(String[]::new))
+        inOwnSession(JAVA.toString(), "@" + options, main.getName(), config.toString())
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(log.toFile()));
     builder.environment().put("CLASSPATH", classPath);
     Process process = builder.start();
     adopt(process.toHandle());
     return process;
-  }
-
-  private static boolean givesWay(Path options) throws IOException {
-    return Files.isExecutable(SETSID)
-        && Files.isExecutable(NICE)
-        && Files.exists(options)
-        && Files.readAllLines(options, ISO_8859_1).contains(JvmOptions.GIVES_WAY);
   }
 
   /** Has it end with this JVM, unless that is detached. */

@@ -217,9 +217,7 @@ public final class ProvisionCommand extends Subcommand {
       }
       for (ProcessPlan each : own) {
         double steps = traffic.stepsASecond(each.ledgers().getFirst());
-        List<String> chosen = cores == null ? jvm.unpacked(each, steps) : jvm.packed(each);
-        boolean relays = each.ledgers().stream().anyMatch(traffic::hasChildren);
-        options.put(each, relays ? chosen : JvmOptions.givingWay(chosen));
+        options.put(each, cores == null ? jvm.unpacked(each, steps) : jvm.packed(each));
       }
     }
     NetworkFolder folder = new NetworkFolder(directory);

@@ -9,6 +9,9 @@ import org.tidewater.replica.log.Vote;
 public final class Handover {
   private static final int LONGEST_MILLIS = 300;
 
+  /** An attempt takes up to three turns, and a starved leader's may each take longer than that. */
+  private static final int LONGEST_STARVED_MILLIS = 1_500;
+
   private final RaftGroup raft;
   private int successor = Vote.NOBODY;
   private boolean byOperator;
@@ -25,8 +28,9 @@ public final class Handover {
       successor = follower;
       byOperator = forOperator;
       invited = false;
-      raft.successors().tried(follower);
-      endsMillis = nowMillis + LONGEST_MILLIS;
+      raft.successors().tried(follower, nowMillis);
+      endsMillis =
+          nowMillis + (raft.successors().isStarved() ? LONGEST_STARVED_MILLIS : LONGEST_MILLIS);
     }
   }
 

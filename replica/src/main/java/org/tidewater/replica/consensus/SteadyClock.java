@@ -1,5 +1,6 @@
 package org.tidewater.replica.consensus;
 
+import org.tidewater.replica.port.ThreadTime;
 import org.tidewater.replica.port.Clock;
 
 /**
@@ -132,5 +133,10 @@ public final class SteadyClock implements Clock {
   @Override
   public int busyPercent() {
     return machine.busyPercent();
+  }
+
+  @Override
+  public ThreadTime threadTime() {
+    return machine.threadTime();
   }
 }

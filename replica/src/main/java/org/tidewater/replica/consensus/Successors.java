@@ -12,7 +12,7 @@ import org.tidewater.replica.wire.PeerMessage;
 
 /**
  * Finds a follower that would lead better than this replica. A leader whose disk or link is slow,
- * whose machine is robbed or full, or whose site is distant still sends heartbeats, so nobody would
+ * whose loop is starved, whose machine is robbed or full, or whose site is distant still sends heartbeats, so nobody would
  * depose it, yet every commit waits for it. Nothing here bears on safety. See
  * journal/three-sites.md and journal/steady-leaders.md.
  *
@@ -50,6 +50,24 @@ final class Successors {
   private static final int LOADED_PERCENT = 50;
 
   private static final int SMALL_GAIN_PERCENT = 10;
+
+  /**
+   * A starved leader leaves once it has lost this much time, or up to twice as much. Those on one
+   * machine draw their own, so the first to go may relieve the rest.
+   */
+  private static final int LOST_MILLIS = 600;
+
+  /** An attempt that fails stops the log for a good part of this. */
+  private static final int STARVED_RETRY_MILLIS = 4_000;
+
+  /** Its successor's loop must be granted half as much again, and this many points more. */
+  private static final int GRANTED_GAIN_PERCENT = 20;
+
+  /** A follower whose loop is granted less than this would soon be starved as a leader. */
+  private static final int PINCHED_PERCENT = 30;
+
+  /** A spare is sent its entries in batches. */
+  private static final int NEAR_LEVEL_ENTRIES = 256;
 
   /** A ledger is working if it has noted so much work within this time. */
   private static final int LEAST_WORK = 16;
@@ -96,6 +114,10 @@ final class Successors {
     int stolenPercent;
     int busyPercent;
     double peakBusyPercent;
+    int grantedPercent;
+
+    /** Whether it holds nearly all the log, and has not just started. */
+    boolean isReady;
 
     /** Since when it has kept up in this term, on a sound machine. */
     long steadyMillis = NEVER;
@@ -111,6 +133,7 @@ final class Successors {
 
   private final RaftContext context;
   private final Soundings soundings;
+  private final Starvation starvation;
   private final List<Candidate> candidates;
   private int invitedTerm;
   private int operatorsTerm;
@@ -121,6 +144,7 @@ final class Successors {
   private long crowdedSinceMillis = NEVER;
   private long robbedSinceMillis = NEVER;
   private double stagger = 1;
+  private long starvedRetryMillis;
 
   private long workSinceMark;
   private long markMillis;
@@ -129,6 +153,7 @@ final class Successors {
   Successors(RaftContext context, Soundings soundings) {
     this.context = context;
     this.soundings = soundings;
+    this.starvation = new Starvation(context.clock());
     this.candidates = IntStream.range(0, context.size()).mapToObj(Candidate::new).toList();
   }
 
@@ -144,6 +169,8 @@ final class Successors {
     electedMillis = nowMillis;
     staysUntilMillis = term == operatorsTerm ? nowMillis + OPERATORS_CHOICE_MILLIS : 0;
     startWaitingAgain();
+    starvation.startAgain();
+    starvedRetryMillis = 0;
     workSinceMark = 0;
     markMillis = nowMillis;
     candidates.forEach(each -> each.steadyMillis = NEVER);
@@ -155,6 +182,14 @@ final class Successors {
   /** Zero where no leaders are listed, since nothing would bring a leader that was shed back. */
   int busyPercent() {
     return isPlanned() ? context.clock().busyPercent() : 0;
+  }
+
+  int grantedPercent() {
+    return isPlanned() ? starvation.grantedPercent() : 100;
+  }
+
+  boolean isStarved() {
+    return isPlanned() && starvation.lostMillis() >= LOST_MILLIS;
   }
 
   /** Call it before the reply is counted as an answer. */
@@ -175,6 +210,9 @@ final class Successors {
     it.quickDisk = reply.quickDisk();
     it.stolenPercent = reply.stolenPercent();
     it.busyPercent = reply.busyPercent();
+    it.grantedPercent = reply.grantedPercent();
+    it.isReady =
+        lastIndex - reply.index() <= NEAR_LEVEL_ENTRIES && nowMillis >= follower.coldUntilMillis;
   }
 
   void noteWork(long count, long nowMillis) {
@@ -203,6 +241,10 @@ final class Successors {
       return withQuickDisks(nowMillis).count() >= context.majority()
           ? best(withQuickDisks(nowMillis), comparingLong(each -> -each.heardMillis))
           : Vote.NOBODY;
+    }
+    int better = isStarved() && nowMillis >= starvedRetryMillis ? betterFed(nowMillis) : Vote.NOBODY;
+    if (better != Vote.NOBODY) {
+      return better;
     }
     if (isLeftAloneNear(nowMillis) && busyPercent() >= LOADED_PERCENT) {
       int roomier = roomier(false, SMALL_GAIN_PERCENT, false, nowMillis);
@@ -248,7 +290,32 @@ final class Successors {
         && !wasInvited
         && !context.relays()
         && isListed(context.self())
-        && candidates.stream().noneMatch(it -> isListed(it.replica) && isFresh(it, nowMillis));
+        && !hasListedFollower(nowMillis - FRESH_MILLIS);
+  }
+
+  private boolean hasListedFollower(long heardAfterMillis) {
+    return candidates.stream().anyMatch(it -> isListed(it.replica) && it.heardMillis > heardAfterMillis);
+  }
+
+  /** While both near sites are there, a distant leader slows every commit, so that takes more. */
+  private int betterFed(long nowMillis) {
+    double bearableMillis = LOST_MILLIS * (1 + (stagger - 1) / (MOST_STAGGER - 1));
+    long lostMillis = starvation.lostMillis();
+    if (lostMillis < bearableMillis) {
+      return Vote.NOBODY;
+    }
+    boolean mayGoFar = lostMillis >= 2 * bearableMillis || !hasListedFollower(nowMillis - LOOK_MILLIS);
+    int own = grantedPercent();
+    int leastPercent = own + Math.max(own / 2, GRANTED_GAIN_PERCENT);
+    return best(
+        withQuickDisks(nowMillis)
+            .filter(each -> mayGoFar || isListed(each.replica))
+            .filter(each -> each.isReady && each.grantedPercent >= leastPercent),
+        comparingInt(each -> -each.grantedPercent));
+  }
+
+  private boolean isPinched(Candidate candidate) {
+    return candidate.grantedPercent < Math.min(PINCHED_PERCENT, grantedPercent());
   }
 
   private boolean isTimeToShed(boolean patient, long nowMillis) {
@@ -264,7 +331,7 @@ final class Successors {
             .filter(each -> each.busyPercent(working) < ROOMY_PERCENT)
             .filter(each -> each.busyPercent(working) + gainPercent <= busyPercent())
             .filter(each -> each.stolenPercent < ROBBED_PERCENT)
-            .filter(each -> each.steadyMillis != NEVER),
+            .filter(each -> each.steadyMillis != NEVER && !isPinched(each)),
         comparingInt(each -> each.busyPercent));
   }
 
@@ -274,7 +341,7 @@ final class Successors {
         withQuickDisks(nowMillis)
             .filter(each -> isListed(each.replica))
             .filter(each -> LESS_ROBBED * each.stolenPercent <= stolenPercent)
-            .filter(each -> each.busyPercent < CROWDED_PERCENT),
+            .filter(each -> each.busyPercent < CROWDED_PERCENT && !isPinched(each)),
         comparingInt(each -> each.stolenPercent));
   }
 
@@ -286,7 +353,7 @@ final class Successors {
       boolean corrects = strayed && it.steadyMillis <= electedMillis + CORRECT_MILLIS;
       int waitMillis = corrects ? CORRECT_MILLIS : RETURN_MILLIS;
       if (hasLasted(it.steadyMillis, waitMillis, nowMillis) && isFresh(it, nowMillis)) {
-        if (it.busyPercent(working) < (working ? worthMovingBelowPercent() : CROWDED_PERCENT)) {
+        if (it.busyPercent(working) < (working ? worthMovingBelowPercent() : CROWDED_PERCENT) && !isPinched(it)) {
           return it.replica;
         }
         if (!corrects) {
@@ -305,7 +372,8 @@ final class Successors {
   }
 
   /** Each attempt stops the log, so a follower that does not take the lead must earn another. */
-  void tried(int follower) {
+  void tried(int follower, long nowMillis) {
+    starvedRetryMillis = nowMillis + STARVED_RETRY_MILLIS;
     candidates.get(follower).steadyMillis = NEVER;
     soundings.forget();
     startWaitingAgain();

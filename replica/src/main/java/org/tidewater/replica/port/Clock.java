@@ -29,4 +29,9 @@ public interface Clock {
   default int fullPercent() {
     return busyPercent();
   }
+
+  /** It may be up to about half a second old. */
+  default ThreadTime threadTime() {
+    return ThreadTime.NONE;
+  }
 }

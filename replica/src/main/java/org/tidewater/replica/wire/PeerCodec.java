@@ -138,7 +138,7 @@ final class PeerCodec {
                     | (m.hasClient() ? HAS_CLIENT : 0)
                     | (m.assured() ? ASSURED : 0))
             .writeByte(m.stolenPercent())
-            .writeByte(m.busyPercent());
+            .writeByte(m.busyPercent()).writeByte(m.grantedPercent());
       }
       case PeerMessage.Mismatch m -> {
         out.writeByte(3).writeInt(m.term()).writeLong(m.refused()).writeLong(m.hint());
@@ -345,6 +345,7 @@ final class PeerCodec {
         (flags & QUICK_DISK) != 0,
         (flags & HAS_CLIENT) != 0,
         (flags & ASSURED) != 0,
+        in.readByte(),
         in.readByte(),
         in.readByte());
   }

@@ -140,6 +140,7 @@ public sealed interface PeerMessage {
    * @param hasClient someone may be waiting on its books, if only for events
    * @param assured since its start it has held all that an assured leader had committed
    * @param stolenPercent the processor time that its machine has lately lost to other tenants
+   * @param grantedPercent the share of the time that its loop lately wanted in which it ran
    */
   record Appended(
       int term,
@@ -151,7 +152,8 @@ public sealed interface PeerMessage {
       boolean hasClient,
       boolean assured,
       int stolenPercent,
-      int busyPercent)
+      int busyPercent,
+      int grantedPercent)
       implements Raft {}
 
   /** The follower lacks the entry before {@code refused}; the one at {@code hint} may match. */

@@ -78,7 +78,7 @@ class PacketCodecTest {
                         true),
                     true,
                     false),
-                new PeerMessage.Appended(1, 2, echo, 5, 6, true, false, true, 7, 80),
+                new PeerMessage.Appended(1, 2, echo, 5, 6, true, false, true, 7, 80, 45),
                 new PeerMessage.Mismatch(1, 2, 5, echo, 6),
                 new PeerMessage.Doubt(2),
                 new PeerMessage.Invitation(3, true),

@@ -1,5 +1,6 @@
 package org.tidewater.server.loop;
 
+import org.tidewater.replica.port.ThreadTime;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -35,6 +36,8 @@ final class ProcessorTime {
 
   private record Ticks(long all, long wanted, long stolen) {}
 
+  private record Nanos(long ran, long waited) {}
+
   private final Path counters;
   private final Path ownCounters;
 
@@ -47,7 +50,8 @@ final class ProcessorTime {
   private Ticks lastForBusy;
   private long busyReadMillis;
   private double busyPercent;
-  private long ownNanos;
+  private Nanos own = new Nanos(0, 0);
+  private ThreadTime threadTime = ThreadTime.NONE;
   private double ownPercent;
 
   /** A system without that folder seems idle, and never robbed. */
@@ -67,22 +71,43 @@ final class ProcessorTime {
 
   /** The share of all its time that it wanted, whether it got it or not. */
   int busyPercent(long nowMillis) {
-    long passedMillis = nowMillis - busyReadMillis;
-    if (passedMillis >= BUSY_PERIOD_MILLIS) {
-      busyReadMillis = nowMillis;
-      double weight = Math.min(1, passedMillis / BUSY_MEMORY_MILLIS);
-      long nanos = readOwnNanos();
-      double own = 100.0 * (nanos - ownNanos) / MILLISECONDS.toNanos(passedMillis);
-      ownPercent += weight * (Math.clamp(own, 0, 100) - ownPercent);
-      ownNanos = nanos;
-      Ticks now = read();
-      if (now.all > lastForBusy.all) {
-        double latest = 100.0 * (now.wanted - lastForBusy.wanted) / (now.all - lastForBusy.all);
-        busyPercent += weight * (Math.clamp(latest, 0, 100) - busyPercent);
-        lastForBusy = now;
-      }
-    }
+    readIfDue(nowMillis);
     return (int) Math.round(busyPercent);
+  }
+
+  /** Of the calling thread. */
+  ThreadTime threadTime(long nowMillis) {
+    readIfDue(nowMillis);
+    return threadTime;
+  }
+
+  private void readIfDue(long nowMillis) {
+    long passedMillis = nowMillis - busyReadMillis;
+    if (passedMillis < BUSY_PERIOD_MILLIS) {
+      return;
+    }
+    busyReadMillis = nowMillis;
+    double weight = Math.min(1, passedMillis / BUSY_MEMORY_MILLIS);
+    Nanos before = own;
+    own = readOwn();
+    long ranNanos = own.ran - before.ran;
+    long waitedNanos = own.waited - before.waited;
+    double wanted = 100.0 * (ranNanos + waitedNanos) / MILLISECONDS.toNanos(passedMillis);
+    ownPercent += weight * (Math.clamp(wanted, 0, 100) - ownPercent);
+    Ticks now = read();
+    // Linux counts stolen time for no thread, so this one bears it in step with what it ran.
+    long stolen = now.stolen - lastForBusy.stolen;
+    double stolenAUsed = (double) stolen / Math.max(1, now.wanted - lastForBusy.wanted - stolen);
+    threadTime =
+        new ThreadTime(
+            nowMillis,
+            threadTime.ranMicros() + ranNanos / 1_000,
+            threadTime.deniedMicros() + (waitedNanos + (long) (stolenAUsed * ranNanos)) / 1_000);
+    if (now.all > lastForBusy.all) {
+      double latest = 100.0 * (now.wanted - lastForBusy.wanted) / (now.all - lastForBusy.all);
+      busyPercent += weight * (Math.clamp(latest, 0, 100) - busyPercent);
+      lastForBusy = now;
+    }
   }
 
   /**
@@ -129,12 +154,12 @@ final class ProcessorTime {
     }
   }
 
-  private long readOwnNanos() {
+  private Nanos readOwn() {
     try {
       var words = new StringTokenizer(Files.readString(ownCounters, US_ASCII));
-      return Long.parseLong(words.nextToken()) + Long.parseLong(words.nextToken());
+      return new Nanos(Long.parseLong(words.nextToken()), Long.parseLong(words.nextToken()));
     } catch (IOException _) {
-      return ownNanos;
+      return own;
     }
   }
 

@@ -1,5 +1,6 @@
 package org.tidewater.server.loop;
 
+import org.tidewater.replica.port.ThreadTime;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -75,5 +76,11 @@ public final class SystemClock implements Clock {
   @Override
   public int fullPercent() {
     return processors.fullPercent(monotonicMillis());
+  }
+
+  /** Only for that thread too. */
+  @Override
+  public ThreadTime threadTime() {
+    return processors.threadTime(monotonicMillis());
   }
 }

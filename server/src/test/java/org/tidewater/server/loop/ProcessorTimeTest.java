@@ -1,5 +1,6 @@
 package org.tidewater.server.loop;
 
+import org.tidewater.replica.port.ThreadTime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -74,6 +75,17 @@ class ProcessorTimeTest {
 
     assertThat(time.fullPercent(1_500)).isEqualTo(90);
     assertThat(time.busyPercent(1_500)).isEqualTo(1);
+  }
+
+  @Test
+  void aThreadIsDeniedItsWaitsAndItsShareOfWhatIsStolen() throws IOException {
+    ProcessorTime time = new ProcessorTime(count(0, 0, 0));
+
+    count(100, 50, 50);
+    write("thread-self/schedstat", "200000000 150000000 7\n");
+
+    assertThat(time.threadTime(499)).isEqualTo(ThreadTime.NONE);
+    assertThat(time.threadTime(500)).isEqualTo(new ThreadTime(500, 200_000, 250_000));
   }
 
   private Path count(long used, long idle, long stolen) throws IOException {

@@ -1,5 +1,6 @@
 package org.tidewater.simulator.world;
 
+import org.tidewater.replica.port.ThreadTime;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ final class HostProcess implements Clock, Network, Background, Observer {
   private static final long NEVER = Long.MAX_VALUE;
   private static final int TURN_MICROS = 20;
   private static final long LOAD_SPELL_MICROS = 700_000;
+  private static final int THREAD_TIME_MILLIS = 500;
 
   private final SimulatedMachine machine;
   private final World world;
@@ -46,6 +48,9 @@ final class HostProcess implements Clock, Network, Background, Observer {
   private long besideMicros;
 
   private long wakeMicros = NEVER;
+  private long ranMicros;
+  private long deniedMicros;
+  private ThreadTime threadTime = ThreadTime.NONE;
 
   HostProcess(SimulatedMachine machine, World world, Dice dice) {
     this.machine = machine;
@@ -131,6 +136,7 @@ final class HostProcess implements Clock, Network, Background, Observer {
     }
     busyUntilMicros =
         timeline.micros() + Math.min(TURN_MICROS, machine.syncMicros()) + machine.extraTurnMicros();
+    noteThreadTime();
     try {
       for (int left = inputs.size(); left > 0 && alive; left--) {
         inputs.remove().run();
@@ -146,6 +152,19 @@ final class HostProcess implements Clock, Network, Background, Observer {
     inTurn = false;
     machine.turned(host, sentInTurn);
     sentInTurn.clear();
+  }
+
+  private void noteThreadTime() {
+    if (monotonicMillis() >= threadTime.atMillis() + THREAD_TIME_MILLIS) {
+      threadTime = new ThreadTime(monotonicMillis(), ranMicros, deniedMicros);
+    }
+    ranMicros += TURN_MICROS;
+    deniedMicros += machine.extraTurnMicros();
+  }
+
+  @Override
+  public ThreadTime threadTime() {
+    return threadTime;
   }
 
   @Override
