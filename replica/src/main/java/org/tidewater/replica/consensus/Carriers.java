@@ -21,7 +21,6 @@ final class Carriers {
 
   // A leader that is this short of time finds every answer late, and can least afford to send more.
   private static final int ROBBED_PERCENT = 15;
-  private static final int CROWDED_PERCENT = 85;
   private static final int STRAINED_MILLIS = 150;
 
   /** A spare that keeps up is sent a batch, and answers it, well within these. */
@@ -104,7 +103,7 @@ final class Carriers {
 
   private boolean isStrained() {
     return context.clock().stolenPercent() >= ROBBED_PERCENT
-        || context.clock().busyPercent() >= CROWDED_PERCENT;
+        || context.isCrowded();
   }
 
   private long silentMillis(Progress follower, int patienceMillis) {

@@ -50,8 +50,7 @@ final class Progress {
 
   long attendedUntilMillis;
 
-  /** When it may be told that it needs a copy. */
-  long copyFromMillis;
+  final CopyTurn copyTurn = new CopyTurn();
 
   /** When it must be sent something, if only a heartbeat. */
   long dueMillis;

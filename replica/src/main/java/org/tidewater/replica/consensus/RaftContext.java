@@ -31,6 +31,13 @@ public record RaftContext(
     RandomGenerator random,
     ReplicaStore store,
     PeerSender peers) {
+  /** From here a machine's threads wait for a processor longer than they run. */
+  static final int CROWDED_PERCENT = 85;
+
+  boolean isCrowded() {
+    return clock.busyPercent() >= CROWDED_PERCENT;
+  }
+
   public int majority() {
     return size / 2 + 1;
   }

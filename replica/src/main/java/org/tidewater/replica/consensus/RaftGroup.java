@@ -227,7 +227,7 @@ public final class RaftGroup {
     if (leading != null) {
       leading.follower(peer).forgetAnswers();
       leading.follower(peer).coldUntilMillis = now() + COLD_MILLIS;
-      leading.follower(peer).copyFromMillis = 0;
+      leading.follower(peer).copyTurn.skip();
       leading.follower(peer).probeFrom(Math.min(itsLastIndex, log.lastIndex()) + 1);
       attend(peer);
     }
@@ -346,6 +346,11 @@ public final class RaftGroup {
   /** How much later than usual any answer may be, since this host is full or keeps stalling. */
   public int leewayMillis(long nowMillis) {
     return context.stalls().slackMillis() + context.stalls().learntMillis(nowMillis);
+  }
+
+  /** Whether its machine has no time to spare. */
+  public boolean isCrowded() {
+    return context.isCrowded();
   }
 
   /** Whether a leader has work ahead, so that its followers should soon notice its silence. */

@@ -48,12 +48,6 @@ final class Replication {
   /** No entries are kept for a follower that has been silent for longer. */
   private static final int ABSENT_MILLIS = 20_000;
 
-  /**
-   * When a site comes back, its replicas' copies all at once would stall every leader's host. A
-   * busy one spreads them further.
-   */
-  private static final int COPY_SPREAD_MILLIS = 15_000;
-
   /** When commits have lacked a majority for this long, a follower that needs a copy takes it. */
   private static final int COPY_NEEDED_MILLIS = 400;
 
@@ -230,17 +224,11 @@ final class Replication {
   void receive(int peer, PeerMessage.Mismatch reply, long nowMillis) {
     Progress follower = follower(peer);
     if (isCutOff(follower, nowMillis)) {
-      follower.copyFromMillis = nowMillis + context.random().nextInt(copySpreadMillis());
+      follower.copyTurn.draw(context, nowMillis);
     }
     follower.answered(reply.echo(), nowMillis);
     follower.refused(reply);
     count();
-  }
-
-  /** Ledgers with children go first, since every trade waits for them many times. */
-  private int copySpreadMillis() {
-    int busyPercent = context.clock().busyPercent();
-    return COPY_SPREAD_MILLIS + busyPercent * COPY_SPREAD_MILLIS / (context.relays() ? 100 : 20);
   }
 
   void synced(long index) {
@@ -494,7 +482,7 @@ final class Replication {
    */
   private boolean mayCopy(Progress follower, long nowMillis) {
     long sinceMillis = nowMillis - COPY_NEEDED_MILLIS;
-    return (nowMillis >= follower.copyFromMillis && !isCutOff(follower, nowMillis))
+    return (!isCutOff(follower, nowMillis) && follower.copyTurn.hasCome(context, nowMillis))
         || (waitingSinceMillis <= sinceMillis
             && reachedByMajority(other -> other.probing ? Long.MIN_VALUE : other.heardMillis)
                 <= sinceMillis);

@@ -3,6 +3,8 @@ package org.tidewater.replica.consensus;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 
+import static org.tidewater.replica.consensus.RaftContext.CROWDED_PERCENT;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -40,7 +42,6 @@ final class Successors {
 
   // A full machine sheds leaders to one with room, and takes its own back unless it is crowded.
   private static final int FULL_PERCENT = 93;
-  private static final int CROWDED_PERCENT = 85;
   private static final int ROOMY_PERCENT = 75;
 
   /** A working ledger moves only to a machine with this much more room. */
@@ -94,6 +95,11 @@ final class Successors {
 
   /** A replica that has come back may still be applying, or fetching its history. */
   private static final int RETURN_MILLIS = 15_000;
+
+  /** Work that waits in a distant site, or on a much fuller machine, does not wait for all that. */
+  private static final int QUICK_RETURN_MILLIS = 3_000;
+
+  private static final int SPACIOUS_PERCENT = 60;
 
   /** Many routes pass a ledger with children, so the leaves on its machine go first. */
   private static final int RELAYS_PATIENCE = 3;
@@ -351,7 +357,8 @@ final class Successors {
     for (int place = 0; place < rank(context.self()); place++) {
       Candidate it = candidates.get(context.leaders().get(place));
       boolean corrects = strayed && it.steadyMillis <= electedMillis + CORRECT_MILLIS;
-      int waitMillis = corrects ? CORRECT_MILLIS : RETURN_MILLIS;
+      int returnMillis = working && isMuchBetter(it) ? QUICK_RETURN_MILLIS : RETURN_MILLIS;
+      int waitMillis = corrects ? CORRECT_MILLIS : returnMillis;
       if (hasLasted(it.steadyMillis, waitMillis, nowMillis) && isFresh(it, nowMillis)) {
         if (it.busyPercent(working) < (working ? worthMovingBelowPercent() : CROWDED_PERCENT) && !isPinched(it)) {
           return it.replica;
@@ -362,6 +369,12 @@ final class Successors {
       }
     }
     return Vote.NOBODY;
+  }
+
+  /** As a site is that has just returned, until it has most of its leaders back. */
+  private boolean isMuchBetter(Candidate home) {
+    return home.busyPercent < SPACIOUS_PERCENT
+        && (!isListed(context.self()) || home.busyPercent + GAIN_PERCENT <= busyPercent());
   }
 
   private int worthMovingBelowPercent() {

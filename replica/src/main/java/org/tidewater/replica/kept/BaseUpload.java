@@ -1,5 +1,6 @@
 package org.tidewater.replica.kept;
 
+import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +25,11 @@ import org.tidewater.replica.wire.KeptRun;
 final class BaseUpload implements BaseSource {
   private static final int RETRY_MILLIS = 300;
 
+  /** A run's first base holds all its history, so on a crowded machine it keeps to this pace. */
+  private static final int CROWDED_BYTES_A_MILLI = 4 << 10;
+
   private final KeeperLine line;
+  private final BooleanSupplier givesWay;
   private final DiskShelf shelf;
   private final Runnable release;
   private final Map<Series, LongFunction<byte[]>> tapes = new HashMap<>();
@@ -46,6 +51,7 @@ final class BaseUpload implements BaseSource {
 
   private int chunksStored;
   private long dueMillis;
+  private long restsUntilMillis;
   private int unanswered;
   private boolean failed;
   private boolean inQuota = true;
@@ -55,6 +61,7 @@ final class BaseUpload implements BaseSource {
     ReplicaStore store = books.store();
     LedgerImage image = books.freeze();
     this.line = line;
+    this.givesWay = () -> last == null && books.raft().isCrowded();
     line.bases().take();
     this.shelf = store.shelf();
     this.run = run;
@@ -128,13 +135,14 @@ final class BaseUpload implements BaseSource {
     if (chunks.isEmpty() || isStored()) {
       return Long.MAX_VALUE;
     }
+    dueMillis = Math.max(dueMillis, restsUntilMillis);
     if (nowMillis >= dueMillis) {
       dueMillis = nowMillis + RETRY_MILLIS;
       unanswered++;
       if (pagePartsStored < pageParts.size()) {
-        sendPages(pageParts.get(pagePartsStored));
+        sendPages(pageParts.get(pagePartsStored), nowMillis);
       } else {
-        put(stateId, chunksStored, chunks.get(chunksStored));
+        put(stateId, chunksStored, chunks.get(chunksStored), nowMillis);
       }
     }
     return dueMillis;
@@ -156,7 +164,7 @@ final class BaseUpload implements BaseSource {
     return unanswered;
   }
 
-  private void sendPages(BaseContents.PagePart part) {
+  private void sendPages(BaseContents.PagePart part, long nowMillis) {
     Extent pages = part.pages();
     LongFunction<byte[]> tape = tapes.computeIfAbsent(pages.series(), one -> Chain.on(shelf, one));
     ByteWriter out = new ByteWriter();
@@ -164,13 +172,14 @@ final class BaseUpload implements BaseSource {
       for (long page = pages.first(); page < pages.end(); page++) {
         out.writeBytes(tape.apply(page));
       }
-      put(part.bundle(), part.part(), out.toArray());
+      put(part.bundle(), part.part(), out.toArray(), nowMillis);
     } catch (PageLostException e) {
       failed = true; // A peer's page will mend it, if it is still needed.
     }
   }
 
-  private void put(long bundle, int part, byte[] plain) {
+  private void put(long bundle, int part, byte[] plain, long nowMillis) {
+    restsUntilMillis = givesWay.getAsBoolean() ? nowMillis + plain.length / CROWDED_BYTES_A_MILLI : 0;
     line.send(new KeeperFrame.Put(run, term, bundle, part, line.sealPart(bundle, part, plain)));
   }
 

@@ -216,7 +216,7 @@ final class Outbound {
             .dialler(channel ->
                 channel
                     .pipeline()
-                    .addLast(tls.dialling().newHandler(channel.alloc()))
+                    .addLast(tls.dialling().newHandler(channel.alloc(), NodeTls.OWN_HANDSHAKES))
                     .addLast(new Returns())
                     .addLast(OnLoop.of(loop, channel, new Connection(resolved))))
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)

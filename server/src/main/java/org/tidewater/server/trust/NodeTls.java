@@ -43,6 +43,9 @@ public final class NodeTls {
   public static final Executor PEER_HANDSHAKES = oneThread("handshakes-of-peers");
   private static final Executor CLIENT_HANDSHAKES = oneThread("handshakes-of-clients");
 
+  /** A site that returns has a hub dial hundreds at once. No stranger's call delays these. */
+  public static final Executor OWN_HANDSHAKES = oneThread("handshakes-of-own-calls");
+
   /** A Java server takes no more from whoever dials it. */
   private static final int MAX_PEER_CHAIN = 8;
 
