@@ -1,6 +1,5 @@
 package org.tidewater.replica;
 
-import org.tidewater.replica.port.ThreadTime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -20,6 +19,7 @@ import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.port.Ports;
 import org.tidewater.replica.port.Sealer;
+import org.tidewater.replica.port.ThreadTime;
 import org.tidewater.replica.seal.LedgerKey;
 
 /** One host of a {@link Rig}, with its disk and clock. */

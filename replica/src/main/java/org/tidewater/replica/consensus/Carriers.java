@@ -102,8 +102,7 @@ final class Carriers {
   }
 
   private boolean isStrained() {
-    return context.clock().stolenPercent() >= ROBBED_PERCENT
-        || context.isCrowded();
+    return context.clock().stolenPercent() >= ROBBED_PERCENT || context.isCrowded();
   }
 
   private long silentMillis(Progress follower, int patienceMillis) {

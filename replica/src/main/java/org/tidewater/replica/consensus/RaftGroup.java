@@ -163,7 +163,8 @@ public final class RaftGroup {
                   hasClient(),
                   currency.isAssured(),
                   stolen,
-                  successors.busyPercent(),successors.grantedPercent()));
+                  successors.busyPercent(),
+                  successors.grantedPercent()));
     }
   }
 

@@ -1,7 +1,7 @@
 package org.tidewater.replica.consensus;
 
-import org.tidewater.replica.port.ThreadTime;
 import org.tidewater.replica.port.Clock;
+import org.tidewater.replica.port.ThreadTime;
 
 /**
  * A host's wall clock without its brief jumps. The log's time never goes back, so one wrong reading

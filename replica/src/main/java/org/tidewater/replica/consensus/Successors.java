@@ -2,7 +2,6 @@ package org.tidewater.replica.consensus;
 
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
-
 import static org.tidewater.replica.consensus.RaftContext.CROWDED_PERCENT;
 
 import java.util.Comparator;
@@ -14,9 +13,9 @@ import org.tidewater.replica.wire.PeerMessage;
 
 /**
  * Finds a follower that would lead better than this replica. A leader whose disk or link is slow,
- * whose loop is starved, whose machine is robbed or full, or whose site is distant still sends heartbeats, so nobody would
- * depose it, yet every commit waits for it. Nothing here bears on safety. See
- * journal/three-sites.md and journal/steady-leaders.md.
+ * whose loop is starved, whose machine is robbed or full, or whose site is distant still sends
+ * heartbeats, so nobody would depose it, yet every commit waits for it. Nothing here bears on
+ * safety. See journal/three-sites.md and journal/steady-leaders.md.
  *
  * <p>A handover stalls every route through the ledger, and its successor's code is cold. So a
  * ledger that is <em>working</em> moves only for a clear and lasting gain. One at rest goes by its
@@ -248,7 +247,8 @@ final class Successors {
           ? best(withQuickDisks(nowMillis), comparingLong(each -> -each.heardMillis))
           : Vote.NOBODY;
     }
-    int better = isStarved() && nowMillis >= starvedRetryMillis ? betterFed(nowMillis) : Vote.NOBODY;
+    int better =
+        isStarved() && nowMillis >= starvedRetryMillis ? betterFed(nowMillis) : Vote.NOBODY;
     if (better != Vote.NOBODY) {
       return better;
     }
@@ -300,7 +300,8 @@ final class Successors {
   }
 
   private boolean hasListedFollower(long heardAfterMillis) {
-    return candidates.stream().anyMatch(it -> isListed(it.replica) && it.heardMillis > heardAfterMillis);
+    return candidates.stream()
+        .anyMatch(it -> isListed(it.replica) && it.heardMillis > heardAfterMillis);
   }
 
   /** While both near sites are there, a distant leader slows every commit, so that takes more. */
@@ -310,7 +311,8 @@ final class Successors {
     if (lostMillis < bearableMillis) {
       return Vote.NOBODY;
     }
-    boolean mayGoFar = lostMillis >= 2 * bearableMillis || !hasListedFollower(nowMillis - LOOK_MILLIS);
+    boolean mayGoFar =
+        lostMillis >= 2 * bearableMillis || !hasListedFollower(nowMillis - LOOK_MILLIS);
     int own = grantedPercent();
     int leastPercent = own + Math.max(own / 2, GRANTED_GAIN_PERCENT);
     return best(
@@ -360,7 +362,8 @@ final class Successors {
       int returnMillis = working && isMuchBetter(it) ? QUICK_RETURN_MILLIS : RETURN_MILLIS;
       int waitMillis = corrects ? CORRECT_MILLIS : returnMillis;
       if (hasLasted(it.steadyMillis, waitMillis, nowMillis) && isFresh(it, nowMillis)) {
-        if (it.busyPercent(working) < (working ? worthMovingBelowPercent() : CROWDED_PERCENT) && !isPinched(it)) {
+        if (it.busyPercent(working) < (working ? worthMovingBelowPercent() : CROWDED_PERCENT)
+            && !isPinched(it)) {
           return it.replica;
         }
         if (!corrects) {

@@ -1,10 +1,10 @@
 package org.tidewater.replica.kept;
 
-import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.CoverTag;
@@ -179,7 +179,8 @@ final class BaseUpload implements BaseSource {
   }
 
   private void put(long bundle, int part, byte[] plain, long nowMillis) {
-    restsUntilMillis = givesWay.getAsBoolean() ? nowMillis + plain.length / CROWDED_BYTES_A_MILLI : 0;
+    restsUntilMillis =
+        givesWay.getAsBoolean() ? nowMillis + plain.length / CROWDED_BYTES_A_MILLI : 0;
     line.send(new KeeperFrame.Put(run, term, bundle, part, line.sealPart(bundle, part, plain)));
   }
 

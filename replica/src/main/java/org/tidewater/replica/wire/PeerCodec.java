@@ -139,7 +139,8 @@ final class PeerCodec {
             .writeByte(
                 (m.quickDisk() ? QUICK_DISK : 0)
                     | (m.hasClient() ? HAS_CLIENT : 0)
-                    | (m.assured() ? ASSURED : 0) | (m.grantedPercent() < 100 ? DENIED : 0))
+                    | (m.assured() ? ASSURED : 0)
+                    | (m.grantedPercent() < 100 ? DENIED : 0))
             .writeByte(m.stolenPercent())
             .writeByte(m.busyPercent());
         if (m.grantedPercent() < 100) {

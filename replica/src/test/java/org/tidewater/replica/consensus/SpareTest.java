@@ -154,7 +154,8 @@ class SpareTest {
     PeerMessage.Echo echo = new PeerMessage.Echo(0, sentMillis);
     leader.receive(
         peer,
-        new PeerMessage.Appended(1, log.lastIndex(), echo, 0, 0, false, hasClient, false, 0, 0, 100),
+        new PeerMessage.Appended(
+            1, log.lastIndex(), echo, 0, 0, false, hasClient, false, 0, 0, 100),
         atMillis);
   }
 }

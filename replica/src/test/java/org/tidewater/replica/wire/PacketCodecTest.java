@@ -148,7 +148,8 @@ class PacketCodecTest {
     Stream<Frame> peers =
         Stream.of(
                 new PeerMessage.Sounding(3, PeerMessage.Sounding.Step.ECHO, 77),
-                new PeerMessage.Appended(1, 2, PeerMessage.Echo.NONE, 5, 6, true, false, true, 7, 80, 45),
+                new PeerMessage.Appended(
+                    1, 2, PeerMessage.Echo.NONE, 5, 6, true, false, true, 7, 80, 45),
                 new PeerMessage.Forgotten(2),
                 new PeerMessage.Reminded(2, List.of()),
                 new PeerMessage.Terms(1, true, new PeerMessage.Terms.Pledge(2, position, 3), 4, 5))

@@ -1,6 +1,5 @@
 package org.tidewater.server.loop;
 
-import org.tidewater.replica.port.ThreadTime;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -15,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.tidewater.replica.port.ThreadTime;
 
 /** Where the time of the processors that this process may use has lately gone. */
 final class ProcessorTime {

@@ -1,6 +1,5 @@
 package org.tidewater.server.loop;
 
-import org.tidewater.replica.port.ThreadTime;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -12,6 +11,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import org.tidewater.replica.port.Clock;
+import org.tidewater.replica.port.ThreadTime;
 
 /** The machine's clocks. The monotonic one starts at zero. */
 public final class SystemClock implements Clock {

@@ -1,6 +1,5 @@
 package org.tidewater.server.loop;
 
-import org.tidewater.replica.port.ThreadTime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.replica.port.ThreadTime;
 
 class ProcessorTimeTest {
   @TempDir Path folder;

@@ -1,6 +1,5 @@
 package org.tidewater.simulator.world;
 
-import org.tidewater.replica.port.ThreadTime;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import org.tidewater.replica.port.HostId;
 import org.tidewater.replica.port.Network;
 import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.port.Ports;
+import org.tidewater.replica.port.ThreadTime;
 import org.tidewater.simulator.world.Violation.Promise;
 
 /** One life of a real host on a machine, from its start to its crash, and its event loop. */
