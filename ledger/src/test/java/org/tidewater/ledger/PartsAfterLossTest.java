@@ -1,19 +1,15 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.posting.JournalLines;
-import org.tidewater.ledger.posting.JournalLine;
-import org.tidewater.ledger.posting.Postings;
-import org.tidewater.ledger.book.Cause;
-import java.util.stream.LongStream;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,8 +18,8 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.Clearing;
@@ -41,6 +37,9 @@ import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.posting.JournalLine;
+import org.tidewater.ledger.posting.JournalLines;
+import org.tidewater.ledger.posting.Postings;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
@@ -173,7 +172,8 @@ class PartsAfterLossTest extends LostSpanFixture {
     assertBothHave(Status.PARTLY_SETTLED, SIX);
     assertThat(stateAt(lost.split(" ", -1)[0]).asLost()).isNotNull();
     boolean mayLackTheMatch = lost.contains("beta") && stage.matches("before|unmatched");
-    assertThat(stateAt("beta").match().agreed().cashUnits()).isIn(801L, mayLackTheMatch ? 0L : 801L);
+    assertThat(stateAt("beta").match().agreed().cashUnits())
+        .isIn(801L, mayLackTheMatch ? 0L : 801L);
   }
 
   @ParameterizedTest

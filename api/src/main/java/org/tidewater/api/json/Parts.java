@@ -1,8 +1,9 @@
 package org.tidewater.api.json;
 
 import static java.util.Objects.requireNonNull;
-import java.math.RoundingMode;
+
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

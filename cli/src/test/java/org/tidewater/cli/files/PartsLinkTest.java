@@ -1,12 +1,5 @@
 package org.tidewater.cli.files;
 
-import java.util.Locale;
-import java.time.ZoneOffset;
-import java.time.OffsetDateTime;
-import java.time.LocalDate;
-import java.nio.file.Files;
-import org.tidewater.api.json.Statement;
-import org.tidewater.api.json.Json;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.cli.live.LiveNetwork.ACCOUNT;
 import static org.tidewater.cli.live.LiveNetwork.ALDER;
@@ -15,9 +8,14 @@ import static org.tidewater.cli.live.LiveNetwork.CASH;
 import static org.tidewater.cli.live.LiveNetwork.SHARES;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -28,7 +26,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.Json;
 import org.tidewater.api.json.MoveRequest;
+import org.tidewater.api.json.Statement;
 import org.tidewater.cli.live.LiveNetwork;
 import org.tidewater.protocol.value.LedgerName;
 
@@ -124,7 +124,8 @@ class PartsLinkTest {
             + ZoneOffset.ofHours(12 - now.getHour()));
     for (String ledger : List.of("alder", "birch")) {
       LiveNetwork.await(
-          "it has the calendar", () -> live.succeed("calendar --ledger " + ledger).contains("20:00"));
+          "it has the calendar",
+          () -> live.succeed("calendar --ledger " + ledger).contains("20:00"));
     }
     String row = "%1$s,buy,%2$s,100,2000000,USD,%3$s,%4$s,alder,%1$s\n";
     Path purchases =

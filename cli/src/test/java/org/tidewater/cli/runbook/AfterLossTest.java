@@ -43,7 +43,8 @@ class AfterLossTest {
 
   @Test
   void itRemindsTheOperatorThatPartsAreOffBeforeDesksInstructAnew() {
-    assertThat(step(Kind.ANEW, true, false).text()).containsSubsequence("partials --on", "lost.csv");
+    assertThat(step(Kind.ANEW, true, false).text())
+        .containsSubsequence("partials --on", "lost.csv");
   }
 
   private static Step.Document step(Kind kind, boolean isRecent, boolean hasFourEyes) {

@@ -1,6 +1,5 @@
 package org.tidewater.files.instruct;
 
-import org.tidewater.api.json.Parts;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.IOException;
@@ -19,6 +18,7 @@ import org.tidewater.api.json.FileReport.Line;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Json;
+import org.tidewater.api.json.Parts;
 import org.tidewater.api.json.Waiting;
 import org.tidewater.api.text.Times;
 import org.tidewater.files.csv.Cells;
@@ -50,7 +50,8 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
   private static final List<String> MATCHING_COLUMNS = List.of("matching", "matched_amount");
 
   /** Only if some row has gone in parts. */
-  private static final List<String> PART_COLUMNS = List.of("settled_quantity", "remaining_quantity");
+  private static final List<String> PART_COLUMNS =
+      List.of("settled_quantity", "remaining_quantity");
 
   public int accepted() {
     return all.size() - count(RowVerdict.Refused.class::isInstance);
@@ -165,7 +166,9 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
     Parts parts = line.parts();
     if (parts != null) {
       return List.of(parts.settledQuantity(), parts.remainingQuantity());
-    } else if (whole == null || line.status() == null || line.status() == InstructionStatus.IRREGULAR) {
+    } else if (whole == null
+        || line.status() == null
+        || line.status() == InstructionStatus.IRREGULAR) {
       return List.of("", "");
     }
     return line.status() == InstructionStatus.SETTLED ? List.of(whole, "0") : List.of("0", whole);
@@ -213,7 +216,15 @@ public record FileAnswers(boolean dryRun, Instant now, List<RowVerdict> all) {
     String reference = verdict.row().instruction().reference();
     return switch (verdict) {
       case RowVerdict.Accepted(_, var state, var created) ->
-          new Line(row, reference, state.status(), created, state.ticket(), null, state.matching(), state.parts());
+          new Line(
+              row,
+              reference,
+              state.status(),
+              created,
+              state.ticket(),
+              null,
+              state.matching(),
+              state.parts());
       case RowVerdict.Acceptable _ -> new Line(row, reference, null, true, null, null, null, null);
       case RowVerdict.Refused(_, var error) ->
           new Line(row, reference, null, false, null, error, null, null);

@@ -1,7 +1,7 @@
 package org.tidewater.files.iso;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -43,7 +43,9 @@ record Instalment(
     Details whole = new Details(state, market);
     Figures total =
         new Figures(parts.settledQuantity(), parts.settledAmount())
-            .plus(new Figures(parts.remainingQuantity(), requireNonNullElse(parts.remainingAmount(), "0")));
+            .plus(
+                new Figures(
+                    parts.remainingQuantity(), requireNonNullElse(parts.remainingAmount(), "0")));
     Figures before = new Figures("0", "0");
     List<Instalment> all = new ArrayList<>();
     for (Parts.Part part : parts.settled()) {
@@ -56,7 +58,12 @@ record Instalment(
       Figures after = before.plus(new Figures(part.quantity(), part.amount()));
       all.add(
           new Instalment(
-              whole.of(terms), part.hash(), part.settledAt(), before, total.minus(after), parts.remainingAmount() != null));
+              whole.of(terms),
+              part.hash(),
+              part.settledAt(),
+              before,
+              total.minus(after),
+              parts.remainingAmount() != null));
       before = after;
     }
     return all;
@@ -77,6 +84,7 @@ record Instalment(
     out.quantity(within + "PrevslySttldQty", isFaceAmount, before.quantity.toPlainString());
     out.quantity(within + "RmngToBeSttldQty", isFaceAmount, left.quantity.toPlainString());
     details.writeCash(out, within + "PrevslySttldAmt", before.amount.toPlainString());
-    details.writeCash(out, within + "RmngToBeSttldAmt", knowsAmountLeft ? left.amount.toPlainString() : null);
+    details.writeCash(
+        out, within + "RmngToBeSttldAmt", knowsAmountLeft ? left.amount.toPlainString() : null);
   }
 }

@@ -1,8 +1,5 @@
 package org.tidewater.ledger.book;
 
-import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.protocol.wire.ByteReader;
-import org.tidewater.protocol.value.Asset;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -12,8 +9,11 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Split;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.wire.ByteReader;
+import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Why a balance changes.

@@ -1,6 +1,7 @@
 package org.tidewater.ledger.book;
 
 import static java.util.Objects.requireNonNullElse;
+
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.ledger.tape.Compact;

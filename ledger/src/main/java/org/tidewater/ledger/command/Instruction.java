@@ -124,7 +124,10 @@ public record Instruction(
   public @Nullable Split gives() {
     Split instructed = order instanceof Order.Settle settle ? settle.gives() : null;
     Match.Agreed agreed = match == null ? null : match.agreed();
-    return instructed != null && agreed != null && agreed.hasAmount() && instructed.asset().tree() == Tree.CASH
+    return instructed != null
+            && agreed != null
+            && agreed.hasAmount()
+            && instructed.asset().tree() == Tree.CASH
         ? instructed.totalling(agreed.cashUnits())
         : instructed;
   }

@@ -132,7 +132,10 @@ final class Due {
 
   void write(ByteWriter out) {
     settlement.write(out);
-    out.writeByte((local ? LOCAL : 0) | (scope == null ? 0 : HAS_SCOPE) | (returned.isPresent() ? HAS_RETURNED : 0))
+    out.writeByte(
+            (local ? LOCAL : 0)
+                | (scope == null ? 0 : HAS_SCOPE)
+                | (returned.isPresent() ? HAS_RETURNED : 0))
         .writeEnum(stage)
         .writeInt(holder)
         .writeInt(other);

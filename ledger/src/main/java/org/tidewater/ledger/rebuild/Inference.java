@@ -1,8 +1,7 @@
 package org.tidewater.ledger.rebuild;
 
-import org.tidewater.protocol.value.Via;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,6 +31,7 @@ import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Via;
 import org.tidewater.protocol.value.Vouchers;
 
 /** Works out from the {@link Evidence} what has settled, whose it is, and what nobody can know. */

@@ -48,7 +48,9 @@ public record SuspenseEntry(
 
     static Placing inside(Settlement settlement, @Nullable Scope scope) {
       return new Placing(
-          0, 0, new Receipt(settlement.attempt().cutoff(), Via.NONE, Seal.NONE, null, Via.NONE, scope));
+          0,
+          0,
+          new Receipt(settlement.attempt().cutoff(), Via.NONE, Seal.NONE, null, Via.NONE, scope));
     }
 
     public Cause causeOf(Settlement settlement, Cause.@Nullable Origin origin) {
@@ -78,7 +80,9 @@ public record SuspenseEntry(
    */
   Cause.@Nullable Origin hiddenOrigin() {
     Cause.Origin origin = owner == null ? null : owner.origin();
-    return origin == null ? null : new Cause.Origin(origin.client(), origin.reference(), 0, origin.part());
+    return origin == null
+        ? null
+        : new Cause.Origin(origin.client(), origin.reference(), 0, origin.part());
   }
 
   SuspenseEntry ownedBy(Owner found) {
@@ -137,7 +141,6 @@ public record SuspenseEntry(
   private static Owner readOwner(Asset asset, ByteReader in) {
     return new Owner(
         new Split(asset, in.readList(_ -> new Allocation(AccountPath.read(in), Amount.read(in)))),
-        in.readNullable(
-            _ -> Cause.Origin.read(ClientId.read(in), Reference.read(in), in)));
+        in.readNullable(_ -> Cause.Origin.read(ClientId.read(in), Reference.read(in), in)));
   }
 }

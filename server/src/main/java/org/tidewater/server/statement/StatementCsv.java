@@ -1,12 +1,12 @@
 package org.tidewater.server.statement;
 
-import java.util.stream.Stream;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.Json;
@@ -72,7 +72,9 @@ public final class StatementCsv implements StatementWriter {
         text(movement.reference()),
         movement.hash(),
         movement.parentPosition(),
-        movement.childPosition(), movement.settledQuantity(), movement.remainingQuantity());
+        movement.childPosition(),
+        movement.settledQuantity(),
+        movement.remainingQuantity());
   }
 
   @Override

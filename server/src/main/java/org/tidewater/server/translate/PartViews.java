@@ -55,7 +55,9 @@ final class PartViews {
         Decimals.format(security, units),
         Decimals.format(currency, parts.cashUnits()),
         Decimals.format(security, securities.units() - units),
-        agreed.hasAmount() ? Decimals.format(currency, agreed.cashUnits() - parts.cashUnits()) : null,
+        agreed.hasAmount()
+            ? Decimals.format(currency, agreed.cashUnits() - parts.cashUnits())
+            : null,
         unlessZero(currency, order.accruedUnits() - interest),
         parts.rest() == null ? null : InstructionViews.status(parts.rest()),
         settled);

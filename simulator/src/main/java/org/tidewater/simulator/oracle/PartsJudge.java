@@ -146,7 +146,9 @@ public final class PartsJudge {
       throw Promise.CONTROL.broken(trade + " was to stay whole, and has " + parts);
     }
     Match.Agreed agreed = requireNonNull(requireNonNull(outcome.match()).agreed());
-    boolean mayHaveLostIt = outcome.asLost() != null && orderOf(trade.purchase).side() == ((Order.Settle) outcome.order()).side();
+    boolean mayHaveLostIt =
+        outcome.asLost() != null
+            && orderOf(trade.purchase).side() == ((Order.Settle) outcome.order()).side();
     if (agreed.cashUnits() != trade.amount() && (agreed.hasAmount() || !mayHaveLostIt)) {
       throw Promise.MATCHING.broken("%s is shown as %s".formatted(trade, agreed));
     }

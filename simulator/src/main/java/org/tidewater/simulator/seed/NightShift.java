@@ -1,6 +1,5 @@
 package org.tidewater.simulator.seed;
 
-import org.tidewater.ledger.rebuild.Rebuild;
 import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 
@@ -27,6 +26,7 @@ import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Closures;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.operate.Recovery;
+import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.suspense.SuspenseEntry;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.ladder.Ladder;
@@ -227,7 +227,8 @@ final class NightShift {
     return books.config().role() == Role.CENTRAL_BANK
         && books.rebuild().held().stream()
             .filter(one -> one.hash().equals(held.hash()))
-            .allMatch(one -> one.isSought() && one.saidSettled() && one.direction() == Direction.OUT);
+            .allMatch(
+                one -> one.isSought() && one.saidSettled() && one.direction() == Direction.OUT);
   }
 
   private void decideWhatIsHeld(LedgerName ledger) {

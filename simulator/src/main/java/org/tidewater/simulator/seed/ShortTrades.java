@@ -39,7 +39,6 @@ import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.rulebook.Bulletin;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Deadline;
-import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
@@ -175,8 +174,8 @@ final class ShortTrades {
   }
 
   /**
-   * An operator rules on lost cash as soon as anybody claims it, and asks both desks for the size of
-   * a first part that its cash does not show.
+   * An operator rules on lost cash as soon as anybody claims it, and asks both desks for the size
+   * of a first part that its cash does not show.
    */
   private void stateLostLegs() {
     LedgerName depository = new LedgerName(TopologyBuilder.DEPOSITORY);
@@ -270,7 +269,10 @@ final class ShortTrades {
           new Order.Settle(
                   sells ? Side.DELIVER : Side.RECEIVE,
                   Split.of(SHARES, new Amount(quantity), account),
-                  Split.of(CASH, new Amount(amount + (!sells && dice.percent(30) ? dice.between(-2, 150) : 0)), account),
+                  Split.of(
+                      CASH,
+                      new Amount(amount + (!sells && dice.percent(30) ? dice.between(-2, 150) : 0)),
+                      account),
                   deadline,
                   Scope.NETWORK,
                   0,

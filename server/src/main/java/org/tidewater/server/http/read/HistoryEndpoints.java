@@ -59,7 +59,11 @@ public final class HistoryEndpoints {
 
   /** One look at the books: the account, and the journal up to that moment. */
   private record Look(
-      Balances account, AccountHistory postings, long logMillis, @Nullable Long linkPosition, boolean mayHaveParts) {}
+      Balances account,
+      AccountHistory postings,
+      long logMillis,
+      @Nullable Long linkPosition,
+      boolean mayHaveParts) {}
 
   private record Finished(Balances account, FinishedListing listing) {}
 
@@ -84,7 +88,8 @@ public final class HistoryEndpoints {
                 whetherReadable(ledger, read),
                 ledger.historyOf(read.account()),
                 ledger.nowMillis(),
-                linkPosition(ledger, read.account()), ledger.partialPolicies().wereEverAllowed()),
+                linkPosition(ledger, read.account()),
+                ledger.partialPolicies().wereEverAllowed()),
         reply,
         look -> {
           if (reply.isOver()) {
@@ -113,7 +118,13 @@ public final class HistoryEndpoints {
                   wholeUntilMillis,
                   read.consistency(),
                   look.linkPosition());
-          send(caller, reply, format, heading, look.mayHaveParts(), () -> look.postings().statement(query));
+          send(
+              caller,
+              reply,
+              format,
+              heading,
+              look.mayHaveParts(),
+              () -> look.postings().statement(query));
         });
   }
 
@@ -133,7 +144,8 @@ public final class HistoryEndpoints {
               .sendFromDisk(out -> views.write(heading, reader.get(), new StatementJson(out)));
       case CSV ->
           new DownloadReply(caller, reply, CSV, name + ".csv")
-              .sendFromDisk(out -> views.write(heading, reader.get(), new StatementCsv(out, mayHaveParts)));
+              .sendFromDisk(
+                  out -> views.write(heading, reader.get(), new StatementCsv(out, mayHaveParts)));
       case SEMT017, CAMT054 -> {
         IsoStatements iso = new IsoStatements(caller, reply);
         new DownloadReply(caller, reply, HttpHeaderValues.APPLICATION_XML.toString(), name + ".xml")
