@@ -1,6 +1,7 @@
 package org.tidewater.replica.consensus;
 
 import org.tidewater.replica.port.Clock;
+import org.tidewater.replica.port.ThreadTime;
 
 /**
  * A host's wall clock without its brief jumps. The log's time never goes back, so one wrong reading
@@ -132,5 +133,10 @@ public final class SteadyClock implements Clock {
   @Override
   public int busyPercent() {
     return machine.busyPercent();
+  }
+
+  @Override
+  public ThreadTime threadTime() {
+    return machine.threadTime();
   }
 }
