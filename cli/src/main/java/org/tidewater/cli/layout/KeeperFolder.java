@@ -100,7 +100,9 @@ public record KeeperFolder(Path path) {
       Path replicas = network.node(served.getFirst()).resolve(NetworkFolder.JVM_OPTIONS);
       Files.write(
           path.resolve(NetworkFolder.JVM_OPTIONS),
-          JvmOptions.keeperOf(Files.exists(replicas) ? Files.readAllLines(replicas) : List.of(), settings.ledgers().size()));
+          JvmOptions.keeperOf(
+              Files.exists(replicas) ? Files.readAllLines(replicas) : List.of(),
+              settings.ledgers().size()));
       Sync.tree(path);
       WholeFile.save(config(), ConfigFiles.toJson(settings));
     }

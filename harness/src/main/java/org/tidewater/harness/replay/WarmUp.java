@@ -107,9 +107,7 @@ public final class WarmUp {
             CurrencyScales.ALL.keySet().stream().filter(code -> AssetCodes.scale(code) == 2), used);
   }
 
-  /**
-   * Long enough to matter for a workload of this size, and to reach its rate: a minute at most.
-   */
+  /** Long enough to matter for a workload of this size, and to reach its rate: a minute at most. */
   public static Duration suitableFor(Workload workload) {
     int trades = workload.trades().size();
     return Duration.ofSeconds(trades >= LONG_RUN_TRADES ? 60 : Math.clamp(trades / 500, 2, 20));
