@@ -3,6 +3,7 @@ package org.tidewater.server.loop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.ChannelException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.tidewater.server.config.Heap;
 
 /**
@@ -22,9 +23,14 @@ public final class SocketBuffers extends PooledByteBufAllocator {
   private static final int ORDER_IF_SMALL = 5;
 
   private static final long BYTES_AN_ARENA = 64 << 20;
-  private static final int MOST_ARENAS = 4;
+
+  /** An arena has one lock, so each loop of a process should get its own. */
+  private static final int MOST_ARENAS = 32;
 
   private final long mostBytes;
+
+  /** How much more may be taken before the pool is measured again, which locks every arena. */
+  private final AtomicLong unmeasuredBytes = new AtomicLong();
 
   private SocketBuffers(long mostBytes) {
     // Threads keep no buffers, since those would count as in use.
@@ -46,11 +52,19 @@ public final class SocketBuffers extends PooledByteBufAllocator {
 
   @Override
   protected ByteBuf newDirectBuffer(int bytes, int maxCapacity) {
-    // A pool that is half empty need not grow.
-    if (metric().usedDirectMemory() + bytes > mostBytes
-        && pinnedDirectMemory() + bytes > mostBytes / 2) {
-      throw new ChannelException("connections have used up their part of the direct memory");
+    if (unmeasuredBytes.addAndGet(-bytes) < 0) {
+      requireRoom(bytes);
     }
     return super.newDirectBuffer(bytes, maxCapacity);
+  }
+
+  private void requireRoom(int bytes) {
+    long roomBytes = mostBytes - metric().usedDirectMemory() - bytes;
+    // A pool that is half empty need not grow.
+    if (roomBytes < 0 && pinnedDirectMemory() + bytes > mostBytes / 2) {
+      throw new ChannelException("connections have used up their part of the direct memory");
+    }
+    // A buffer may take more than was asked for, and may grow.
+    unmeasuredBytes.set(Math.max(0, roomBytes / 4));
   }
 }

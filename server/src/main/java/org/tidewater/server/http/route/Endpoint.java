@@ -2,6 +2,9 @@ package org.tidewater.server.http.route;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.command.Rights;
 import org.tidewater.server.http.connection.RequestOrder;
@@ -120,7 +123,8 @@ public enum Endpoint {
   VOUCH("POST", "vouch"),
   VOUCH_FOR_CLOCKS("POST", "clocks/vouch");
 
-  private static final Endpoint[] ALL = values();
+  private static final Map<String, List<Endpoint>> BY_PATH =
+      Stream.of(values()).collect(Collectors.groupingBy(Endpoint::path));
   private static final String BY_REFERENCE = "instructions/";
 
   private final String method;
@@ -140,11 +144,9 @@ public enum Endpoint {
             : BY_REFERENCE
                 + "{reference}"
                 + path.substring(BY_REFERENCE.length() + reference.length());
-    List<Endpoint> found = new ArrayList<>(2);
-    for (Endpoint endpoint : ALL) {
-      if (endpoint.path.equals(path) || endpoint.path.equals(template)) {
-        found.add(endpoint);
-      }
+    List<Endpoint> found = new ArrayList<>(BY_PATH.getOrDefault(path, List.of()));
+    if (!template.equals(path)) {
+      found.addAll(BY_PATH.getOrDefault(template, List.of()));
     }
     return found;
   }

@@ -127,7 +127,7 @@ public final class Router {
 
   private static Map<String, List<String>> query(QueryStringDecoder uri) {
     try {
-      if (uri.uri().chars().allMatch(c -> c < 0x80)) {
+      if (isAscii(uri.uri())) {
         return uri.parameters();
       }
     } catch (IllegalArgumentException _) {
@@ -136,6 +136,14 @@ public final class Router {
     }
     throw new ApiException(
         ErrorCode.MALFORMED_REQUEST, null, "percent-encode characters outside ASCII, as UTF-8");
+  }
+
+  private static boolean isAscii(String text) {
+    int all = 0;
+    for (int i = 0; i < text.length(); i++) {
+      all |= text.charAt(i);
+    }
+    return all < 0x80;
   }
 
   private static ApiException notFound() {

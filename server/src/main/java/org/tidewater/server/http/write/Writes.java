@@ -24,6 +24,7 @@ import org.tidewater.replica.seal.LedgerKey;
 import org.tidewater.replica.seal.Secrets;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.route.Request;
+import org.tidewater.server.loop.Entropy;
 import org.tidewater.server.translate.ApprovalViews;
 import org.tidewater.server.translate.Fields;
 import org.tidewater.server.translate.Orders;

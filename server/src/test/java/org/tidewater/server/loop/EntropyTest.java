@@ -1,4 +1,4 @@
-package org.tidewater.server.http.write;
+package org.tidewater.server.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

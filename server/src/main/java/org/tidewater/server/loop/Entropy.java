@@ -1,20 +1,22 @@
-package org.tidewater.server.http.write;
+package org.tidewater.server.loop;
 
 import java.nio.ByteBuffer;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
+import java.util.random.RandomGenerator;
 
 /**
- * Random bytes for instructions, each given out once. They are drawn a page at a time, since a call
+ * Secure random bytes for one loop, each given out once. They are drawn a page at a time, since a call
  * to the generator costs far more than its first bytes. Any thread may ask.
  */
-final class Entropy {
+public final class Entropy implements RandomGenerator {
   private static final int PAGE_BYTES = 4 << 10;
 
   private final SecureRandom random = newGenerator();
   private final ByteBuffer page = ByteBuffer.allocate(PAGE_BYTES).position(PAGE_BYTES);
 
-  synchronized long nextLong() {
+  @Override
+  public synchronized long nextLong() {
     if (!page.hasRemaining()) {
       random.nextBytes(page.clear().array());
     }
