@@ -38,7 +38,6 @@ import org.tidewater.protocol.value.Vouchers;
 /** The standard network with a paying ledger, in which alpha holds 100 shares. */
 abstract class ActionFixture extends RebuildFixture {
   static final ActionId ID = ActionId.of("DIV-1");
-  static final Asset VOUCHER = Vouchers.of(EURO);
   static final AccountPath OTHER = new AccountPath("fund/other");
   static final AccountPath INCOME = new AccountPath("corporate-actions/income");
   static final AccountPath FRACTIONS = new AccountPath("corporate-actions/fractions");
@@ -66,6 +65,7 @@ abstract class ActionFixture extends RebuildFixture {
         "beta cust2 bank2",
         "gamma cust1 bank1",
         "payer M bank2",
+        "payer2 M bank1",
         "fund1 alpha alpha",
         "fund2 alpha alpha",
         "sub fund1 fund1");
@@ -156,6 +156,10 @@ abstract class ActionFixture extends RebuildFixture {
     return net.ledgers.get(ledger).corporateActions().find(ID);
   }
 
+  Asset voucher() {
+    return net.ledgers.get("M").corporateActions().voucherOf(ID);
+  }
+
   long held(String ledger, AccountPath account, Asset asset) {
     return net.holding(ledger, account, asset).balance().units();
   }
@@ -201,7 +205,7 @@ abstract class ActionFixture extends RebuildFixture {
               Alarm.CHILD_DIFFERS,
               Alarm.SUSPENSE,
               Alarm.NEIGHBOUR_MISBEHAVED);
-      for (Asset asset : List.of(VOUCHER, EURO, SHARE)) {
+      for (Asset asset : List.of(voucher(), EURO, SHARE)) {
         assertThat(held(name, INCOME, asset)).as("%s at %s", asset, name).isZero();
         Branch tree = ledger.config().branch(asset.tree());
         if (tree != null && tree.parent() != null) {

@@ -5,64 +5,131 @@ import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.HashMap;
+import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Secret;
 import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.tidewater.ledger.view.ActionView;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CorporateAction;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.message.Message;
-import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.ActionTerms;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Leg;
 
-/** What the depository can tell of a holding, from the vouchers that are sold for one dividend. */
+/**
+ * What the depository can tell of the holdings under one custodian, from the vouchers that are sold
+ * for one dividend. The manual quotes the figures that this prints.
+ */
 class DividendAmountsTest {
-  private static final int HOLDERS = 40;
+  /** Proceeds are from 1,000 to 1,000,000 euros, evenly by size. */
+  static final long LEAST_CENTS = 100_000;
 
-  /**
-   * The manual quotes these figures. Proceeds are from 1,000 to 1,000,000 euros, evenly by size.
-   */
+  private static final long MOST_CENTS = 100_000_000;
+  private static final int HOLDERS = 60;
+  private static final long CENTS_A_SHARE = 37;
+
+  private final Random random = new Random(1);
+
   @ParameterizedTest
-  @CsvSource({"0, 40, 0, 0", "1000000, 0, 16, 6", "10000000, 0, 29, 10"})
-  void onlyCashThatIsKeptInIncomeBlursIt(
-      long keptCents, int exact, int unseen, long medianPercent) {
-    double[] errors =
-        new Random(1)
-            .doubles(HOLDERS, 0, 3)
-            .mapToLong(power -> (long) (27_028 * Math.pow(10, power)))
-            .mapToDouble(shares -> new Holder().errorPercent(shares, keptCents))
-            .sorted()
-            .toArray();
+  @CsvSource({"1, 1, 60, 0", "2, 1, 6, 5", "2, 100, 60, 0", "4, 1, 3, 10", "15, 1, 3, 10", "15, 100, 3, 10"})
+  void theMoreHoldersShareACustodianTheLessItsParentCanTell(int holders, long lot, int mostExact, double leastMedianPercent) {
+    int exact = 0;
+    List<Double> errors = new ArrayList<>();
+    List<Double> ofLargest = new ArrayList<>();
+    List<Double> blind = new ArrayList<>();
+    long longestMillis = 0;
+    for (int round = 0; round < HOLDERS / holders; round++) {
+      long[] proceeds = draw(holders, lot);
+      List<SaleLinker.Sale> sales = new ArrayList<>();
+      int[] owners = pay(proceeds, sales);
+      SaleLinker attack =
+          new SaleLinker(sales, holders, cents -> cents >= LEAST_CENTS / 2 && cents <= MOST_CENTS && cents % (CENTS_A_SHARE * lot) == 0);
+      System.out.println("DEBUG " + attack.likeliestScore + " " + attack.score(owners) + Arrays.toString(proceeds));
 
-    assertThat(Arrays.stream(errors).filter(error -> error == 0)).hasSize(exact);
-    assertThat(Arrays.stream(errors).filter(error -> error == 100)).hasSize(unseen);
-    assertThat(Math.round(errors[(HOLDERS - unseen) / 2])).isEqualTo(medianPercent);
+      exact += (int) Arrays.stream(proceeds).filter(cents -> Arrays.binarySearch(attack.likeliest, cents) >= 0).count();
+      errors.addAll(errors(proceeds, attack.samples));
+      ofLargest.add(errors.getLast());
+      blind.addAll(errors(proceeds, guessesFromTheSum(proceeds)));
+      longestMillis = Math.max(longestMillis, sales.getLast().millis());
+    }
+    System.out.printf(
+        "%d holders in lots of %d: %d of %d exact, median error %.1f%% (%.1f%% for the largest, %.1f%% with no sales seen), sold within %d ms%n",
+        holders, lot, exact, HOLDERS, median(errors), median(ofLargest), median(blind), longestMillis);
+    assertThat(exact).isLessThanOrEqualTo(mostExact);
+    assertThat(median(errors)).isGreaterThanOrEqualTo(leastMedianPercent).isLessThan(median(blind));
   }
 
-  private static final class Holder extends ActionFixture {
-    /** By how much the sum of its sales falls short of its proceeds. */
-    double errorPercent(long shares, long keptCents) {
-      fundAndBackUp();
-      openAccounts();
-      fundAgent(1_000_000_000);
-      net.fund("beta", SHARE, shares);
-      announce();
-      if (keptCents > 0) {
-        net.fund("beta", EURO, keptCents);
-        move("beta", MAIN, INCOME, EURO, keptCents);
-      }
-      net.hops.clear();
-      payAndWait();
-      assertThat(view("beta").status()).isEqualTo(ActionView.Status.PAID);
+  private long[] draw(int holders, long lot) {
+    long step = CENTS_A_SHARE * lot;
+    return random.doubles(holders, 0, 3).mapToLong(power -> (long) (LEAST_CENTS * Math.pow(10, power)) / step * step).sorted().toArray();
+  }
 
-      Map<HashLock, Long> sales = new HashMap<>();
-      for (TestNetwork.Hop hop : net.hops) {
-        if (hop.from().equals("cust2") && hop.message() instanceof Message.Present sale) {
-          sales.put(sale.hash(), sale.leg().amount().units());
-        }
-      }
-      long sold = sales.values().stream().mapToLong(Long::longValue).sum();
-      return 100.0 * (view("beta").proceeds() - sold) / view("beta").proceeds();
-    }
+  /** The depository knows the custodian's sum anyway. */
+  private long[][] guessesFromTheSum(long[] proceeds) {
+    double sum = Arrays.stream(proceeds).sum();
+    return Stream.generate(() -> draw(proceeds.length, 1))
+        .filter(guess -> Math.abs(Arrays.stream(guess).sum() / sum - 1) < 0.05)
+        .limit(50)
+        .toArray(long[][]::new);
+  }
+
+  /** It need not say whose each is: the largest is compared with its guess of the largest. */
+  private static List<Double> errors(long[] proceeds, long[][] guesses) {
+    return IntStream.range(0, proceeds.length)
+        .mapToObj(rank -> {
+          double guess = median(Stream.of(guesses).map(one -> (double) one[rank]).toList());
+          return 100 * Math.abs(guess - proceeds[rank]) / proceeds[rank];
+        })
+        .toList();
+  }
+
+  private static double median(List<Double> values) {
+    return values.stream().sorted().toList().get(values.size() / 2);
+  }
+
+  /** Adds the sales that the depository sees, and returns who made each. */
+  private int[] pay(long[] proceeds, List<SaleLinker.Sale> sales) {
+    List<String> rows = new ArrayList<>(List.of("custodian M -", "bank - C", "payer M bank"));
+    IntStream.range(0, proceeds.length).forEach(one -> rows.add("h" + one + " custodian bank"));
+    TestNetwork net = new TestNetwork(Limits.DEFAULT, rows.toArray(String[]::new));
+    net.ledgers.keySet().forEach(name -> net.apply(name, new Command.SealKey(new Secret(random.nextLong(), 1, 2, 3))));
+    long total = Arrays.stream(proceeds).sum();
+    net.fund("payer", EURO, total);
+    net.apply("payer", new Command.Open(ActionFixture.AGENT));
+    net.submit("payer", new Order.Move(MAIN, ActionFixture.AGENT, new Leg(EURO, new Amount(total))));
+    IntStream.range(0, proceeds.length).forEach(one -> net.fund("h" + one, SHARE, proceeds[one] / CENTS_A_SHARE));
+    long paymentMillis = net.nowMillis + 20_000;
+    ActionTerms terms =
+        new ActionTerms(ActionFixture.ID, ActionTerms.Type.DIVIDEND, SHARE, EURO, CENTS_A_SHARE, 1, paymentMillis - 5_000, paymentMillis, 0);
+    net.apply("M", new CorporateAction.Announce(terms, new LedgerName("payer")));
+    net.pass(19_000);
+    net.apply("M", new CorporateAction.Pay(terms.id(), total));
+
+    Map<HashLock, Integer> sellers = new HashMap<>();
+    IntStream.Builder owners = IntStream.builder();
+    net.tamper =
+        hop -> {
+          if (hop.message() instanceof Message.Present sale && hop.to().equals("custodian")) {
+            sellers.put(sale.hash(), Integer.valueOf(hop.from().substring(1)));
+          } else if (hop.message() instanceof Message.Present sale && hop.to().equals("M")) {
+            sales.add(new SaleLinker.Sale(net.nowMillis - paymentMillis - 1_000, sale.leg().amount().units()));
+            owners.add(sellers.get(sale.hash()));
+          }
+          return hop.message();
+        };
+    net.pass(40_000);
+    IntStream.range(0, proceeds.length).forEach(one -> assertThat(net.balance("h" + one, EURO)).isEqualTo(proceeds[one]));
+    return owners.build().toArray();
   }
 }

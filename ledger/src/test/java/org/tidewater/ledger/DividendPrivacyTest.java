@@ -115,14 +115,14 @@ class DividendPrivacyTest {
   }
 
   @Test
-  void roundLotsGoApartFromTheRestAndWithAFloatNothingElseGoes() {
-    Story bare = withFloat(0);
-    bare.outside();
-    assertThat(bare.presented()).containsExactly(8_000_000L, 679_008L, 8_000_000L, 679_008L);
+  void onlyCommonAmountsAreSoldAndNotInOrderOfSize() {
+    Story story = withFloat(0);
+    story.outside();
 
-    Story cushioned = withFloat(1_000_000);
-    cushioned.outside();
-    assertThat(cushioned.presented()).containsExactly(8_000_000L, 9_000_000L);
-    assertThat(cushioned.dividends()).isEqualTo(bare.dividends());
+    assertThat(story.presented()).allMatch(units -> units.toString().matches("[125]0*"));
+    assertThat(story.presented().stream().mapToLong(Long::longValue).sum()).isEqualTo(2 * 8_679_008L);
+    List<Long> first = story.presented().subList(0, 6);
+    List<Long> sorted = first.stream().sorted().toList();
+    assertThat(first).isNotEqualTo(sorted).isNotEqualTo(sorted.reversed());
   }
 }

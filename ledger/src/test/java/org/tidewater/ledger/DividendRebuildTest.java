@@ -228,33 +228,81 @@ class DividendRebuildTest extends ActionFixture {
     net.hold(hop -> hop.message() instanceof Message.Proceeds);
     List.of("fund1", "fund2", "bank1", "cust1").forEach(witness -> hear("alpha", witness));
     net.pass(500);
-    assertThat(read("alpha", null, VOUCHER))
+    assertThat(read("alpha", null, voucher()))
         .isEqualTo(new Balances.Refused(Refusal.PROCEEDS_TO_COME));
     net.release();
-    assertThat(held("alpha", null, VOUCHER)).isEqualTo(370);
+    assertThat(held("alpha", null, voucher())).isEqualTo(370);
   }
 
-  @Test
-  @ExpectedToFail(value = "liars-take-unpaid-vouchers", withExceptions = AssertionError.class)
-  void twoChildrenCannotMakeVouchersThatAnotherIsOwed() {
+  /** Past the record time, the depository is rebuilt on two children's word of a payment. */
+  private void rebuildOnWordOf(String from, String to) {
     announce();
     passUntil(recordMillis + 5_000);
     Secret secret = net.drawSecret();
     Attempt attempt = new Attempt(secret.hash(), new Cutoff(net.nowMillis + 2_000));
-    Leg leg = new Leg(VOUCHER, new Amount(300));
+    Leg leg = new Leg(voucher(), new Amount(300));
     Settlement paid = new Settlement(attempt, secret, Kind.TRANSFER, Direction.OUT, leg);
-    lies.put("cust2", _ -> List.of(new Testimony.Posted(1_000, paid, Via.NONE, Seal.NONE)));
+    lies.put(from, _ -> List.of(new Testimony.Posted(1_000, paid, Via.NONE, Seal.NONE)));
     lies.put(
-        "payer", _ -> List.of(new Testimony.Posted(1_000, paid.opposite(), Via.NONE, Seal.NONE)));
-
+        to, _ -> List.of(new Testimony.Posted(1_000, paid.opposite(), Via.NONE, Seal.NONE)));
     rebuild("M");
+  }
 
-    assertThat(omnibus("M", "payer", VOUCHER)).isZero();
+  @Test
+  void twoChildrenCannotMakeVouchersThatAnotherIsOwed() {
+    rebuildOnWordOf("cust2", "payer2");
+    assertThat(omnibus("M", "payer2", voucher())).isZero();
+
+    resume("M");
+    pay();
+    net.pass(30_000);
+    assertThat(dividends()).containsEntry("alpha main", 277L);
+    assertThat(omnibus("M", "payer2", voucher())).isZero();
+    assertThat(net.ledgers.get("M").rebuild().suspense().size()).isEqualTo(2);
+    net.restoreTwin("M");
+  }
+
+  @Test
+  void aCreditOfVouchersIsBookedWithItsDebitOnceThePayerHasItsOwnShare() {
+    rebuildOnWordOf("cust1", "payer");
+    assertThat(omnibus("M", "payer", voucher())).isZero();
+    assertThat(read("M", AccountPath.omnibusOf(new LedgerName("payer")), voucher()))
+        .isEqualTo(new Balances.Refused(Refusal.PROCEEDS_TO_COME));
+
+    resume("M");
+    pay();
+    assertThat(omnibus("M", "payer", voucher())).isEqualTo(300);
+    assertThat(omnibus("M", "cust1", voucher())).isEqualTo(70);
+    assertThat(net.ledgers.get("M").rebuild().suspense().size()).isZero();
+  }
+
+  /** Rule 12 would freeze the paying ledger, if SETTLED left out what is held back from it. */
+  @Test
+  void aPayingLedgerGoesOnBuyingWhileAnEarlierPurchaseWaitsForItsSellersShare() {
+    net.fund("beta", SHARE, 10);
+    announce();
+    passRecordTime();
+    backUp();
+    net.hold(hop -> hop.from().equals("beta") && hop.message() instanceof Message.Present);
+    payAndWait();
+    rebuild("M", "cust1");
+    resume("M");
+    net.pass(30_000);
+
+    assertThat(dividends()).containsEntry("beta main", 37L);
+    assertThat(net.health("payer").alarms()).doesNotContainKey(Alarm.OMNIBUS_MISMATCH);
+    assertThat(omnibus("M", "payer", voucher())).isEqualTo(37);
+
+    hear("M", "cust1");
+    net.apply("M", new Command.Restrict(new LedgerName("cust1"), false, Revision.ANY));
+    net.pass(5_000);
+    assertThat(omnibus("M", "payer", voucher())).isEqualTo(407);
+    assertAllPaid();
   }
 
   @Test
   void aRebuiltDepositoryTakesNoActionThatLacksItsOwnSeal() {
-    Message.Notice forged = new Message.Notice(terms(ID), ActionStage.DUE, new Seal(1));
+    Message.Notice forged = new Message.Notice(terms(ID), ActionStage.DUE, 0, new Seal(1));
     lies.put("cust1", _ -> List.of(new Testimony.Noticed(forged)));
     rebuild("M");
     assertThat(view("M")).isNull();
@@ -296,7 +344,7 @@ class DividendRebuildTest extends ActionFixture {
           }
         };
     net.release();
-    net.pass(1);
+    net.pass(10_000);
     net.afterEach = _ -> {};
     assertThat(dividends()).containsEntry("beta main", 37L);
     restore("beta");

@@ -71,9 +71,9 @@ class DividendTest extends ActionFixture {
     // alpha holds 87, which earn 321. Its fund holds 25, which earn 92.
     assertThat(held("alpha", FRACTIONS, EURO)).isEqualTo(321 - 188 - 40 - 92);
     assertThat(held("fund1", FRACTIONS, EURO)).isEqualTo(92 - 66 - 25);
-    assertThat(held("M", FRACTIONS, VOUCHER)).isEqualTo(381 - 321 - 48 - 11);
+    assertThat(held("M", FRACTIONS, voucher())).isEqualTo(381 - 321 - 48 - 11);
     assertThat(held("payer", AGENT, EURO)).isEqualTo(1_000 - 321 - 48);
-    assertThat(held("payer", AGENT, VOUCHER)).isEqualTo(321 + 48);
+    assertThat(held("payer", AGENT, voucher())).isEqualTo(321 + 48);
     assertThat(entitlements("alpha"))
         .containsExactly(
             new ActionView.Entitlement(
@@ -144,7 +144,7 @@ class DividendTest extends ActionFixture {
     announce();
     pay();
     net.pass(200_000);
-    assertThat(held("alpha", INCOME, VOUCHER)).isEqualTo(370);
+    assertThat(held("alpha", INCOME, voucher())).isEqualTo(370);
     assertThat(view("alpha").waitsFor()).isEqualTo(ActionView.Wait.CASH);
     assertThat(net.health("payer").alarms()).containsKey(Alarm.PAYING_AGENT_SHORT);
     assertThat(dividends()).isEmpty();
@@ -155,20 +155,70 @@ class DividendTest extends ActionFixture {
     assertAllPaid();
   }
 
-  @Test
-  @ExpectedToFail(value = "last-paying-ledger-pays-all", withExceptions = AssertionError.class)
-  void aPayingLedgerPaysOnlyForTheActionsThatNameIt() {
+  /** The earlier names a paying ledger that has no cash. */
+  private ActionId payTwoActionsThatNameDifferentLedgers() {
     fundAgent(1_000);
     ActionId others = ActionId.of("DIV-0");
-    net.apply("M", new CorporateAction.Announce(terms(others), new LedgerName("cust2")));
+    net.apply("M", new CorporateAction.Announce(terms(others), new LedgerName("payer2")));
     net.pass(1_000);
     announce(terms(ID));
     passRecordTime();
     net.apply("M", new CorporateAction.Pay(others, 370));
     net.apply("M", new CorporateAction.Pay(ID, 370));
     net.pass(60_000);
+    return others;
+  }
 
-    assertThat(held("payer", AGENT, EURO)).isGreaterThanOrEqualTo(1_000 - 370);
+  @Test
+  void aPayingLedgerPaysOnlyForTheActionsThatNameIt() {
+    ActionId others = payTwoActionsThatNameDifferentLedgers();
+
+    assertThat(held("payer", AGENT, EURO)).isEqualTo(1_000 - 370);
+    assertThat(view("alpha").status()).isEqualTo(ActionView.Status.PAID);
+    assertThat(net.ledgers.get("alpha").corporateActions().find(others).waitsFor())
+        .isEqualTo(ActionView.Wait.CASH);
+    assertThat(net.health("payer").alarms()).doesNotContainKey(Alarm.PAYING_AGENT_SHORT);
+    assertThat(net.health("payer2").alarms()).containsKey(Alarm.PAYING_AGENT_SHORT);
+
+    net.apply("payer2", new Command.Open(AGENT));
+    net.fund("payer2", EURO, 370);
+    move("payer2", MAIN, AGENT, EURO, 370);
+    net.pass(20_000);
+    assertThat(dividends()).isEqualTo(Map.of("alpha main", 740L));
+    assertThat(held("payer", AGENT, EURO)).isEqualTo(1_000 - 370);
+    assertAllPaid();
+  }
+
+  @Test
+  void cashThatIsPutIntoIncomeByHandPaysAnActionWhosePayingLedgerCannot() {
+    ActionId others = payTwoActionsThatNameDifferentLedgers();
+
+    net.fund("alpha", EURO, 370);
+    move("alpha", MAIN, INCOME, EURO, 370);
+    net.pass(100);
+
+    assertThat(net.ledgers.get("alpha").corporateActions().find(others).status())
+        .isEqualTo(ActionView.Status.PAID);
+    assertThat(dividends()).isEqualTo(Map.of("alpha main", 740L));
+    assertThat(held("payer", AGENT, EURO)).isEqualTo(1_000 - 370);
+  }
+
+  @Test
+  void aParentsWrongCountOfVouchersRaisesAnAlarmThoughItsLinkWasOnceRestarted() {
+    fundAgent(1_000);
+    announce();
+    pay();
+    backUp();
+    rebuild("alpha");
+    net.apply("alpha", new Command.Restrict(null, false, Revision.ANY, true));
+    net.tamper =
+        hop ->
+            hop.to().equals("alpha") && hop.message() instanceof Message.Settled one && one.tree() == Tree.SECURITIES
+                ? new Message.Settled(one.tree(), one.attempt(), one.direction(), one.secret(), new Amount(one.balance().units() + 1), one.seal())
+                : hop.message();
+    net.pass(30_000);
+
+    assertThat(net.health("alpha").alarms()).containsKey(Alarm.OMNIBUS_MISMATCH);
   }
 
   @Test
@@ -220,21 +270,21 @@ class DividendTest extends ActionFixture {
         Refusal.PAYOUT_NOT_HELD);
     net.pass(20_000);
     assertThat(view("M").waitsFor()).isEqualTo(ActionView.Wait.APPROVAL);
-    assertThat(held("M", null, VOUCHER)).isZero();
+    assertThat(held("M", null, voucher())).isZero();
 
     payAndWait();
     assertThat(net.apply("M", new CorporateAction.Pay(ID, 370))).isEqualTo(Result.DONE);
     assertRefused(net.apply("M", new CorporateAction.Withdraw(ID)), Refusal.ACTION_PAID);
-    assertRefused(move("alpha", INCOME, MAIN, VOUCHER, 1), Refusal.INCOME_ACCOUNT);
+    assertRefused(move("alpha", INCOME, MAIN, voucher(), 1), Refusal.INCOME_ACCOUNT);
     assertRefused(
-        net.submit("M", new Order.Issue(MAIN, new Leg(VOUCHER, new Amount(1)))), Refusal.VOUCHER);
+        net.submit("M", new Order.Issue(MAIN, new Leg(voucher(), new Amount(1)))), Refusal.VOUCHER);
     Split cash = Split.of(EURO, new Amount(1), INCOME);
     assertRefused(
         net.submit(
             "alpha",
             new Order.Settle(Side.DELIVER, null, cash, net.in(60_000), Scope.NETWORK, 0, null)),
         Refusal.INCOME_ACCOUNT);
-    assertThat(held("M", null, VOUCHER)).isEqualTo(370);
+    assertThat(held("M", null, voucher())).isEqualTo(370);
   }
 
   private static void assertRefused(Result result, Refusal reason) {
@@ -280,7 +330,7 @@ class DividendTest extends ActionFixture {
     announce();
     pay();
     Command.MemoryShare tight = new Command.MemoryShare(1 << 20, (1 << 20) * 86L / 100);
-    for (int repeats = 0; repeats < 3; repeats++) {
+    for (int repeats = 0; repeats < 10; repeats++) {
       net.apply("alpha", tight);
       net.pass(1_000);
     }
@@ -385,7 +435,7 @@ class DividendTest extends ActionFixture {
         "gamma",
         "cust1",
         new Message.Present(
-            net.drawSecret().hash(), new Leg(VOUCHER, new Amount(1)), net.in(60_000)));
+            net.drawSecret().hash(), new Leg(voucher(), new Amount(1)), net.in(60_000)));
     net.run();
     assertThat(net.hops).filteredOn(hop -> hop.message() instanceof Message.Present).hasSize(1);
   }

@@ -67,6 +67,25 @@ class RebuildLateWordsTest extends RebuildFixture {
     assertThat(net.ledgers.get("M").rebuild().held()).isEmpty();
   }
 
+  /** The cash root takes the first trade's proof, and so says HOLD again for the second. */
+  @Test
+  void norDoesOneThatComesOnceTheDepositoryHasForgottenThatProof() {
+    trade("beta", 40, 400);
+    trade("beta", 10, 100);
+    net.pass(20_000);
+    net.acknowledgeAll();
+    backups.put("C", net.ledgers.get("C").snapshot());
+    net.hold(hop -> hop.from().equals("M") && hop.to().equals("C"));
+    rebuildTogether(List.of("C", "M", "top"));
+    net.hops.clear();
+
+    net.release();
+
+
+    assertThat(net.hops).extracting(Object::toString).containsSubsequence("M>C Decided", "C>M Hold");
+    assertThat(net.ledgers.get("M").rebuild().held()).isEmpty();
+  }
+
   @Test
   void aRulingReachesADepositoryThatIsStillBeingRebuilt() {
     Handle purchase = trade("beta", 40, 400);

@@ -110,7 +110,7 @@ class RebuildLiarsTest extends RebuildFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void twoChildrenCannotMakeValueByAPaymentThatNeitherCouldMeet(boolean inVouchers) {
-    Leg leg = new Leg(inVouchers ? Vouchers.of(EURO) : SHARE, new Amount(1_000_000));
+    Leg leg = new Leg(inVouchers ? Vouchers.of(EURO, 0) : SHARE, new Amount(1_000_000));
     Secret secret = net.drawSecret();
     Attempt attempt = new Attempt(secret.hash(), new Cutoff(net.nowMillis + 2_000));
     Settlement paid = new Settlement(attempt, secret, Kind.TRANSFER, Direction.OUT, leg);

@@ -14,7 +14,7 @@ public sealed interface CorporateAction extends Command.Request {
 
   ActionId id();
 
-  /** At the depository. {@code payingLedger} is its child that buys this currency's vouchers. */
+  /** At the depository. {@code payingLedger} is its child that buys this action's vouchers. */
   record Announce(ActionTerms terms, LedgerName payingLedger) implements CorporateAction {
     @Override
     public ActionId id() {

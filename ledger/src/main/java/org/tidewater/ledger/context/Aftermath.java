@@ -14,6 +14,9 @@ public final class Aftermath {
   /** The part of that which is known to be children's, and waits for their omnibus to be funded. */
   private final Map<Asset, Long> owedByChildren = new TreeMap<>();
 
+  /** The credits to each child that wait in suspense for their debits. */
+  private final Map<LedgerName, Map<Asset, Long>> withheld = new TreeMap<>();
+
   private long spentCutoffMillis;
   private BiPredicate<LedgerName, Asset> debtors = (_, _) -> false;
 
@@ -48,6 +51,23 @@ public final class Aftermath {
     }
     if (unbooked.merge(asset, units, Long::sum) == 0) {
       unbooked.remove(asset);
+    }
+  }
+
+  /** What this child has been told is its own, and is not yet in its omnibus. */
+  public long withheld(LedgerName child, Asset asset) {
+    return withheld.isEmpty() ? 0 : withheld.getOrDefault(child, Map.of()).getOrDefault(asset, 0L);
+  }
+
+  public boolean withholds(LedgerName child, Predicate<Asset> wanted) {
+    return withheld.getOrDefault(child, Map.of()).keySet().stream().anyMatch(wanted);
+  }
+
+  public void addWithheld(LedgerName child, Asset asset, long units) {
+    Map<Asset, Long> its = withheld.computeIfAbsent(child, _ -> new TreeMap<>());
+    if (its.merge(asset, units, Long::sum) == 0) {
+      its.remove(asset);
+      withheld.remove(child, Map.of());
     }
   }
 

@@ -8,6 +8,9 @@ import org.tidewater.protocol.value.LedgerName;
 public interface RecordDates {
   RecordDates NONE = new RecordDates() {};
 
+  /** Any payout has reached every account this long after its cash came. */
+  long PASS_MILLIS = 20 * 60_000;
+
   /** False while no security has a record time, so that every lock is admitted. */
   default boolean hasAny() {
     return false;
@@ -23,6 +26,27 @@ public interface RecordDates {
 
   /** At the depository: the most of this voucher that lost books may have credited to a child. */
   default long mayHaveCredited(LedgerName child, Asset voucher) {
+    return 0;
+  }
+
+  /**
+   * Rule 12: whether the parent's link was restarted, and it has yet to repeat some proceeds in this
+   * voucher. Until then either end may lack them. A repeat that differed has its own alarm.
+   */
+  default boolean mayDiffer(Asset voucher) {
+    return false;
+  }
+
+  /** Whether the cash of any payout has come within {@link #PASS_MILLIS}. */
+  default boolean hasPaidLately() {
+    return false;
+  }
+
+  /**
+   * When the cash came of the latest payout that may have credited this account since that time. It
+   * is 0 unless such credits come to more than the account has to spare.
+   */
+  default long payoutThatFunded(AccountPath account, Asset asset, long sinceMillis, long spareUnits) {
     return 0;
   }
 

@@ -61,7 +61,13 @@ public final class ActionReader {
     return one == null ? null : viewOf(one);
   }
 
-  /** Where proceeds wait, and where a float may be put. Null until an action has been heard of. */
+  /** The security in which that action's proceeds go down the tree. */
+  public @Nullable Asset voucherOf(ActionId id) {
+    Distribution one = register.find(id);
+    return one == null ? null : one.voucher();
+  }
+
+  /** Where proceeds wait. Null until an action has been heard of. */
   public @Nullable AccountPath income() {
     return till.isOpen() ? till.incomePath() : null;
   }

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.corporate;
 
+import java.util.TreeSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -38,11 +40,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  * settle once or not at all, and a rebuild finds them as it finds any other.
  */
 final class Collector {
-
-  /** In minor units. */
-  static final long LOT = 1_000_000;
-
-  /** Proceeds that come within this are sold as one sum. */
+  /** Proceeds that come within this are cut into pieces as one sum. */
   private static final long GATHER_MILLIS = 1_000;
 
   private static final long FIRST_REPEAT_MILLIS = 1_000;
@@ -60,7 +58,8 @@ final class Collector {
   private final OwnInstructions instructions;
   private final Map<HashLock, Asking> asking = new TreeMap<>();
 
-  private long sellsFromMillis;
+  /** For each voucher, when its next piece may be sold. */
+  private final Map<Asset, Long> sellsFromMillis = new TreeMap<>();
 
   /** Each kind is numbered apart, since a lock's via follows from its reference. */
   private final Map<String, Long> started = new TreeMap<>();
@@ -82,19 +81,17 @@ final class Collector {
     this.instructions = instructions;
   }
 
-  /** Vouchers have come, or have been sold. */
-  void gather() {
-    sellsFromMillis = context.nowMillis() + GATHER_MILLIS;
+  /** Follows a posting of vouchers to {@code income}, after {@link Sales#posted}. */
+  void posted(Asset voucher, long amount) {
+    long gapMillis = Pieces.gapMillis(sales.draw("gap", voucher));
+    sellsFromMillis.put(voucher, context.nowMillis() + gapMillis + (amount > 0 ? GATHER_MILLIS : 0));
   }
 
   /** Asks for the cash that these actions need. Returns when it is next to be called. */
   long run(List<Distribution> due) {
     asking.values().removeIf(this::hasEnded);
-    boolean isAsking = context.config().isFund() ? collect(due) : sell(due);
     long nowMillis = context.nowMillis();
-    long retryMillis =
-        nowMillis < sellsFromMillis ? sellsFromMillis : nowMillis + FIRST_REPEAT_MILLIS;
-    long nextMillis = isAsking ? Timers.NEVER : retryMillis;
+    long nextMillis = context.config().isFund() ? collect(due) : sell(due);
     Link parent = requireNonNull(notices.parent());
     asking.replaceAll((_, one) -> one.nextMillis() <= nowMillis ? repeat(one, parent) : one);
     return asking.values().stream().mapToLong(Asking::nextMillis).reduce(nextMillis, Math::min);
@@ -125,47 +122,39 @@ final class Collector {
     return new Asking(one.ticket(), nowMillis + one.gapMillis(), gapMillis);
   }
 
-  /** False if a sale is needed, and cannot start yet. */
-  private boolean sell(List<Distribution> due) {
-    Map<Asset, Long> needs = new TreeMap<>();
-    due.forEach(one -> needs.merge(one.terms().currency(), till.left(one), Collector::sum));
-    boolean isAsking = true;
-    for (var owed : needs.entrySet()) {
-      Asset voucher = Vouchers.of(owed.getKey());
-      long held = till.income().balance(voucher);
-      long need = Math.min(held, owed.getValue() - till.income().balance(owed.getKey()));
-      if (need > 0
-          && asking.values().stream()
-              .noneMatch(one -> one.ticket().leg().asset().equals(voucher))) {
-        isAsking &=
-            context.nowMillis() >= sellsFromMillis
-                && context.aftermath().unbooked(voucher) == 0
-                && sell(new Leg(voucher, new Amount(amountToSell(need, held))), owed.getKey());
+  /**
+   * Sells one piece of each voucher at a time, while cash in its currency is lacking. Returns when
+   * it could next start a sale.
+   */
+  private long sell(List<Distribution> due) {
+    Set<Asset> lacking = new TreeSet<>();
+    due.stream().filter(one -> !one.isFunded()).forEach(one -> lacking.add(one.terms().currency()));
+    sellsFromMillis.keySet().removeIf(voucher -> till.income().balance(voucher) == 0);
+    long nextMillis = Timers.NEVER;
+    for (var next : List.copyOf(sellsFromMillis.entrySet())) {
+      Asset voucher = next.getKey();
+      Asset currency = Vouchers.currencyOf(voucher);
+      if (currency == null
+          || !lacking.contains(currency)
+          || asking.values().stream().anyMatch(one -> one.ticket().leg().asset().equals(voucher))) {
+        continue;
+      }
+      if (context.nowMillis() < next.getValue()) {
+        nextMillis = Math.min(nextMillis, next.getValue());
+      } else if (context.aftermath().unbooked(voucher) != 0 || !sellPiece(voucher, currency)) {
+        nextMillis = Math.min(nextMillis, context.nowMillis() + FIRST_REPEAT_MILLIS);
       }
     }
-    return isAsking;
+    return nextMillis;
   }
 
   static long sum(long first, long second) {
     return first + second < 0 ? Long.MAX_VALUE : first + second;
   }
 
-  /**
-   * Both roots see this amount. It is the roundest that covers the need, so cash that the
-   * institution keeps in {@code income} blurs it. Failing that, round lots go apart from the rest.
-   */
-  static long amountToSell(long need, long held) {
-    long amount = held;
-    for (long step = 10; step <= held && held - held % step >= need; step *= 10) {
-      amount = held - held % step;
-      if (step > Long.MAX_VALUE / 10) {
-        break;
-      }
-    }
-    return amount > LOT ? amount - amount % LOT : amount;
-  }
-
-  private boolean sell(Leg vouchers, Asset currency) {
+  private boolean sellPiece(Asset voucher, Asset currency) {
+    long units = Pieces.draw(till.income().balance(voucher), sales.draw("piece", voucher));
+    Leg vouchers = new Leg(voucher, new Amount(units));
     Order.Settle order =
         new Order.Settle(
             Side.DELIVER,
@@ -179,8 +168,8 @@ final class Collector {
         && ask("sale", order, sales.nextSecret(vouchers.asset()), vouchers);
   }
 
-  /** At a fund. False if a transfer is needed, and cannot start yet. */
-  private boolean collect(List<Distribution> due) {
+  /** At a fund. Returns when to try again, if a transfer is needed and cannot start yet. */
+  private long collect(List<Distribution> due) {
     boolean isAsking = true;
     for (Distribution one : due) {
       Secret secret = one.secret;
@@ -194,7 +183,7 @@ final class Collector {
                 && ask("receipt", order, secret, cash.leg());
       }
     }
-    return isAsking;
+    return isAsking ? Timers.NEVER : context.nowMillis() + FIRST_REPEAT_MILLIS;
   }
 
   private Deadline deadline() {
@@ -281,7 +270,7 @@ final class Collector {
   }
 
   void write(ByteWriter out) {
-    out.writeLong(sellsFromMillis)
+    out.writeList(sellsFromMillis.entrySet(), (one, _) -> one.getKey().write(out.writeLong(one.getValue())))
         .writeList(
             started.entrySet(), (one, _) -> out.writeString(one.getKey()).writeLong(one.getValue()))
         .writeList(
@@ -293,7 +282,10 @@ final class Collector {
   }
 
   void restore(ByteReader in) {
-    sellsFromMillis = in.readLong();
+    for (int left = in.readCount(); left > 0; left--) {
+      long millis = in.readLong();
+      sellsFromMillis.put(Asset.read(in), millis);
+    }
     for (int left = in.readCount(); left > 0; left--) {
       started.put(in.readString(), in.readLong());
     }

@@ -56,6 +56,8 @@ public final class CorporateActions implements RecordDates {
   private final Till till;
   private final Certainty certainty;
   private final Payout payout;
+  private final Funding funding;
+  private final LatePauses latePauses;
   private final Sales sales;
   private final Collector collector;
   private final FundPayments fundPayments;
@@ -86,6 +88,8 @@ public final class CorporateActions implements RecordDates {
     till = new Till(context, book);
     certainty = new Certainty(context, book, rebuild, notices, till);
     payout = new Payout(context, book, register, notices, till, certainty);
+    funding = new Funding(context, till);
+    latePauses = new LatePauses(context, book, register, payout, till);
     sales = new Sales(context, book, rebuild, till);
     collector = new Collector(context, book, rebuild, notices, till, sales, instructions);
     fundPayments =
@@ -219,7 +223,7 @@ public final class CorporateActions implements RecordDates {
         && book.omnibusOf(sender.neighbour()).balance(ticket.leg().asset())
             >= ticket.leg().amount().units()) {
       Link next =
-          context.config().role().isRoot() ? depository.payerOf(currency) : notices.parent();
+          context.config().role().isRoot() ? depository.payerOf(ticket.leg().asset()) : notices.parent();
       if (next != null && notices.carries(next) && !next.isCongested(context.limits())) {
         next.send(ticket);
       }
@@ -295,8 +299,8 @@ public final class CorporateActions implements RecordDates {
   private void postedToIncome(Asset asset, long amount, Cause cause) {
     Cause.Proof proof = cause.proof();
     if (asset.tree() == Tree.SECURITIES) {
-      collector.gather();
       sales.posted(asset, amount, cause);
+      collector.posted(asset, amount);
     } else if (cause.kind() == Cause.Kind.TRANSFER && proof != null) {
       fundPayments.posted(proof, amount, requireNonNull(cause.receipt()).rebuilt());
     }
@@ -325,12 +329,27 @@ public final class CorporateActions implements RecordDates {
   public long mayHaveCredited(LedgerName child, Asset voucher) {
     return register.open().stream()
         .filter(one ->
-            Vouchers.of(one.terms().currency()).equals(voucher)
+            one.voucher().equals(voucher)
                 && !one.hasPaid(child)
                 && (one.stage() != ActionStage.ANNOUNCED
                     || one.terms().recordMillis() <= context.nowMillis()))
         .mapToLong(till::left)
         .reduce(0, Collector::sum);
+  }
+
+  @Override
+  public boolean mayDiffer(Asset voucher) {
+    return register.mayDiffer(voucher, requireNonNull(notices.parent()).restarts());
+  }
+
+  @Override
+  public boolean hasPaidLately() {
+    return latePauses.hasAny();
+  }
+
+  @Override
+  public long payoutThatFunded(AccountPath account, Asset asset, long sinceMillis, long spareUnits) {
+    return latePauses.payoutThatFunded(account, asset, sinceMillis, spareUnits);
   }
 
   @Override
@@ -359,14 +378,18 @@ public final class CorporateActions implements RecordDates {
     notices.children().forEach(notices::catchUp);
     boolean looksAgain = !notices.passShownUp();
     long dueMillis = Math.min(register.nextTimerMillis(), awaitPayments());
-    if (context.config().role() == Role.INSTITUTION && till.isOpen()) {
-      looksAgain |= !sales.placeStrays(register.open());
-      looksAgain |= !fundPayments.placeStrays(register.open());
-      dueMillis = Math.min(dueMillis, collector.run(due()));
+    boolean collects = context.config().role() == Role.INSTITUTION && till.isOpen();
+    boolean mayLackSales = false;
+    if (collects) {
+      mayLackSales = !sales.placeStrays(register.open());
+      looksAgain |= !fundPayments.placeStrays(register.open()) || mayLackSales;
+      mayLackSales |= register.open().stream().anyMatch(one -> one.isRedone && !payout.hasProceeds(one));
     } else if (context.config().role() == Role.DEPOSITORY) {
       looksAgain |= !sales.handDownPurchases(depository::payerOf);
     }
-    dueMillis = Math.min(dueMillis, payout.run(due()));
+    latePauses.follow(funding.setCashAside(due(), mayLackSales));
+    dueMillis = Math.min(dueMillis, collects ? collector.run(due()) : Timers.NEVER);
+    dueMillis = Math.min(dueMillis, Math.min(payout.run(due()), latePauses.tidy()));
     held.set(0);
     for (Distribution one : due()) {
       Wait wait = payout.whyWaiting(one);
@@ -423,10 +446,10 @@ public final class CorporateActions implements RecordDates {
       return false;
     }
     LedgerName child = account != null && account.isOmnibus() ? account.child() : null;
-    return register.open().stream()
+    return (child != null && context.aftermath().withholds(child, assets)) || register.open().stream()
         .anyMatch(one ->
             one.isRedone
-                && assets.test(Vouchers.of(one.terms().currency()))
+                && assets.test(one.voucher())
                 && (child != null
                     ? context.config().role() != Role.INSTITUTION && !one.hasPaid(child)
                     : !payout.hasProceeds(one)
@@ -457,6 +480,7 @@ public final class CorporateActions implements RecordDates {
     payout.write(out);
     collector.write(out);
     sales.write(out);
+    latePauses.write(out);
   }
 
   private void restore(ByteReader in) {
@@ -470,5 +494,6 @@ public final class CorporateActions implements RecordDates {
     payout.restore(in);
     collector.restore(in);
     sales.restore(in);
+    latePauses.restore(in);
   }
 }

@@ -27,14 +27,13 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /** The depository's part: it announces, records and pays, and seals each notice of that. */
 final class Depository {
-  /** The child that buys a currency's vouchers, as the action that fell due last has named it. */
-  private record Payer(int code, long paymentMillis) {}
-
   private final Context context;
   private final Book book;
   private final Register register;
   private final Notices notices;
-  private final Map<Asset, Payer> payers = new TreeMap<>();
+
+  /** The {@link HolderCode} of the one child that buys each voucher. */
+  private final Map<Asset, Integer> payers = new TreeMap<>();
 
   /** The first record time that is still to be reached. */
   private long nextRecordMillis = Timers.NEVER;
@@ -100,23 +99,36 @@ final class Depository {
     } else if (one.isApproved || one.stage() == ActionStage.DUE) {
       return Result.DONE;
     }
-    return total < Long.MAX_VALUE - book.total(Vouchers.of(one.terms().currency()))
+    return total < Long.MAX_VALUE - book.total(one.voucher())
         ? null
         : new Result.Refused(Refusal.TOO_LARGE, Field.TOTAL);
   }
 
   Message.Notice announcement(CorporateAction.Announce request) {
-    return sealed(request.terms(), ActionStage.ANNOUNCED, HolderCode.of(request.payingLedger()));
+    int payer = HolderCode.of(request.payingLedger());
+    int series = seriesOf(payer, request.terms().currency());
+    return sealed(request.terms(), ActionStage.ANNOUNCED, series, payer);
+  }
+
+  /** It is not counted up, or books that had lost an announcement could give it to another. */
+  private int seriesOf(int payer, Asset currency) {
+    ByteWriter subject = new ByteWriter().writeString("series").writeInt(payer);
+    currency.write(subject);
+    int series = Math.floorMod(context.seals().derive(subject, context.hasher()).word0(), Vouchers.SERIES);
+    while (payers.getOrDefault(Vouchers.of(currency, series), payer) != payer) {
+      series = (series + 1) % Vouchers.SERIES;
+    }
+    return series;
   }
 
   Message.Notice next(Distribution one, ActionStage stage) {
-    return sealed(one.terms(), stage, payerIn(one.notice).orElseThrow());
+    return sealed(one.terms(), stage, one.notice.series(), payerIn(one.notice).orElseThrow());
   }
 
   /** Books that have lost the action take it back by this seal, and the paying ledger with it. */
-  private Message.Notice sealed(ActionTerms terms, ActionStage stage, int payer) {
+  private Message.Notice sealed(ActionTerms terms, ActionStage stage, int series, int payer) {
     return new Message.Notice(
-        terms, stage, context.seals().seal(subjectOf(terms, stage), payer, context.hasher()));
+        terms, stage, series, context.seals().seal(subjectOf(terms, stage, series), payer, context.hasher()));
   }
 
   boolean isOwn(Message.Notice notice) {
@@ -126,25 +138,20 @@ final class Depository {
   private OptionalInt payerIn(Message.Notice notice) {
     return context
         .seals()
-        .open(notice.seal(), subjectOf(notice.terms(), notice.stage()), new Hasher());
+        .open(notice.seal(), subjectOf(notice.terms(), notice.stage(), notice.series()), new Hasher());
   }
 
-  private static ByteWriter subjectOf(ActionTerms terms, ActionStage stage) {
-    ByteWriter subject = new ByteWriter().writeString("notice").writeEnum(stage);
+  private static ByteWriter subjectOf(ActionTerms terms, ActionStage stage, int series) {
+    ByteWriter subject = new ByteWriter().writeString("notice").writeEnum(stage).writeInt(series);
     terms.write(subject);
     return subject;
   }
 
   /** Follows every notice that the depository has taken. */
   void took(Distribution one) {
-    ActionTerms terms = one.terms();
+    payers.putIfAbsent(one.voucher(), payerIn(one.notice).orElseThrow());
     if (one.stage() == ActionStage.ANNOUNCED) {
-      nextRecordMillis = Math.min(nextRecordMillis, terms.recordMillis());
-    } else if (one.stage() == ActionStage.DUE) {
-      payers.merge(
-          terms.currency(),
-          new Payer(payerIn(one.notice).orElseThrow(), terms.paymentMillis()),
-          (known, next) -> known.paymentMillis() > next.paymentMillis() ? known : next);
+      nextRecordMillis = Math.min(nextRecordMillis, one.terms().recordMillis());
     }
   }
 
@@ -170,9 +177,9 @@ final class Depository {
     return childWith(payerIn(one.notice).orElseThrow());
   }
 
-  @Nullable Link payerOf(Asset currency) {
-    Payer payer = payers.get(currency);
-    return payer == null ? null : childWith(payer.code());
+  @Nullable Link payerOf(Asset voucher) {
+    Integer payer = payers.get(voucher);
+    return payer == null ? null : childWith(payer);
   }
 
   private @Nullable Link childWith(int code) {
@@ -184,16 +191,16 @@ final class Depository {
 
   void write(ByteWriter out) {
     out.writeLong(nextRecordMillis).writeInt(payers.size());
-    payers.forEach((currency, payer) -> {
-      currency.write(out);
-      out.writeInt(payer.code()).writeLong(payer.paymentMillis());
+    payers.forEach((voucher, payer) -> {
+      voucher.write(out);
+      out.writeInt(payer);
     });
   }
 
   void restore(ByteReader in) {
     nextRecordMillis = in.readLong();
     for (int left = in.readCount(); left > 0; left--) {
-      payers.put(Asset.read(in), new Payer(in.readInt(), in.readLong()));
+      payers.put(Asset.read(in), in.readInt());
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.corporate;
 
+import org.tidewater.protocol.value.Asset;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -62,14 +63,17 @@ final class Distribution {
   /** This ledger's position, as its parent has given it with the proceeds. */
   long toldPosition = UNTOLD;
 
+  /** How often the link to the parent had been restarted when it last gave that. */
+  long toldAtRestarts;
+
   /** At a fund, that of the transfer which brings its cash, until that has come. */
   @Nullable Secret secret;
 
   /** At the depository: whether its operator has said to pay. */
   boolean isApproved;
 
-  /** Whether {@code income} holds what is left to pay. */
-  boolean isFunded;
+  /** Since when {@code income} has held what is left to pay, or 0. */
+  long fundedMillis;
 
   /** Whether a rebuild may have lost proceeds that a neighbour has booked. */
   boolean isRedone;
@@ -109,6 +113,14 @@ final class Distribution {
 
   ActionStage stage() {
     return notice.stage();
+  }
+
+  Asset voucher() {
+    return notice.voucher();
+  }
+
+  boolean isFunded() {
+    return fundedMillis != 0;
   }
 
   boolean hasEnded() {
@@ -169,10 +181,10 @@ final class Distribution {
 
   private void writeProgress(ByteWriter out) {
     MessageCodec.write(notice, out);
-    out.writeLong(toldPosition)
+    out.writeLong(toldPosition).writeLong(toldAtRestarts)
         .writeNullable(secret, Secret::write)
         .writeBoolean(isApproved)
-        .writeBoolean(isFunded)
+        .writeLong(fundedMillis)
         .writeBoolean(isRedone)
         .writeEnum(doubt)
         .writeBoolean(isConfirmed)
@@ -194,9 +206,10 @@ final class Distribution {
   static Distribution read(ByteReader in, Book book, Salt salt) {
     Distribution one = new Distribution((Message.Notice) MessageCodec.read(in));
     one.toldPosition = in.readLong();
+    one.toldAtRestarts = in.readLong();
     one.secret = in.readNullable(Secret::read);
     one.isApproved = in.readBoolean();
-    one.isFunded = in.readBoolean();
+    one.fundedMillis = in.readLong();
     one.isRedone = in.readBoolean();
     one.doubt = in.readEnum(Doubt.values());
     one.isConfirmed = in.readBoolean();

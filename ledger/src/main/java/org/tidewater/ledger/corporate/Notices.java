@@ -98,12 +98,13 @@ final class Notices {
 
   /** A depository that has lost an announcement may give its id to another. */
   private boolean isNews(Message.Notice notice, Distribution known) {
-    if (known.terms().equals(notice.terms())) {
+    boolean isPaidByAnother = known.stage() == ActionStage.DUE && notice.stage() == ActionStage.DUE && notice.series() != known.notice.series();
+    if (known.terms().equals(notice.terms()) && !isPaidByAnother) {
       return notice.stage().isAfter(known.stage());
     }
     boolean givesWay = known.stage() != ActionStage.DUE && parent() != null;
     if (!givesWay && (notice.stage() == ActionStage.DUE || parent() != null)) {
-      context.raise(Alarm.PROCEEDS_DIFFER);
+      register.dispute(known.voucher(), notice.voucher());
     }
     return givesWay;
   }

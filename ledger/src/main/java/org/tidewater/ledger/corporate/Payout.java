@@ -1,5 +1,6 @@
 package org.tidewater.ledger.corporate;
 
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -68,17 +69,19 @@ final class Payout {
     long position = proceeds.position().units();
     if (one == null) {
       return; // It has been paid and forgotten.
-    } else if (one.stage() != ActionStage.DUE) {
+    }
+    one.toldAtRestarts = requireNonNull(notices.parent()).restarts();
+    if (one.stage() != ActionStage.DUE) {
       context.raise(Alarm.NEIGHBOUR_MISBEHAVED);
       return;
     } else if (one.toldPosition != Distribution.UNTOLD && one.secret == null) {
       if (one.toldPosition != position) {
-        context.raise(Alarm.PROCEEDS_DIFFER);
+        register.dispute(one.voucher());
       }
       return;
     }
     long units = one.terms().proceedsOf(position);
-    Asset voucher = Vouchers.of(one.terms().currency());
+    Asset voucher = one.voucher();
     if (context.config().isFund()) {
       one.secret = units == 0 ? null : proceeds.secret();
     } else if (units >= Long.MAX_VALUE - book.total(voucher)) {
@@ -108,14 +111,13 @@ final class Payout {
     }
     steps = STEPS_AT_ONCE;
     long nextMillis = Timers.NEVER;
-    setCashAside(due);
     List<Link> children = notices.children();
     boolean passIsIdle = due.stream().noneMatch(one -> one.pass == Distribution.Pass.UNDER_WAY);
     for (Distribution one : due) {
       if (isInstitution() && nowMillis <= one.terms().recordMillis()) {
         // By this ledger's slow clock, an internal attempt from before then may still be open.
         nextMillis = Math.min(nextMillis, one.terms().recordMillis() + 1);
-      } else if (one.isFunded && steps > 0) {
+      } else if (one.isFunded() && steps > 0) {
         children.forEach(child -> pay(one, child));
         if (one.pass == Distribution.Pass.TO_COME) {
           beginPass(one, passIsIdle);
@@ -130,27 +132,6 @@ final class Payout {
       return nextStepMillis;
     }
     return nextMillis;
-  }
-
-  /** An action is paid out only once {@code income} holds all of it, beside those before it. */
-  private void setCashAside(List<Distribution> due) {
-    Map<Asset, Long> spare = new TreeMap<>();
-    for (Distribution one : due) {
-      spare.putIfAbsent(one.terms().currency(), till.income().balance(one.terms().currency()));
-      if (one.isFunded) {
-        spare.merge(one.terms().currency(), -till.left(one), Long::sum);
-      }
-    }
-    for (Distribution one : due) {
-      Asset currency = one.terms().currency();
-      if (!one.isFunded
-          && one.secret == null
-          && (!isInstitution()
-              || till.left(one) <= Math.max(0, spare.getOrDefault(currency, 0L)))) {
-        one.isFunded = true;
-        spare.merge(currency, -till.left(one), Long::sum);
-      }
-    }
   }
 
   /** A ledger that held nothing has nothing to be unsure of. */
@@ -279,7 +260,7 @@ final class Payout {
           .forEach(child -> waits.add(certainty.ofChild(one, child)));
     }
     waits.add(one.pass == Distribution.Pass.UNDER_WAY && !hasRoom() ? Wait.MEMORY : null);
-    waits.add(one.isFunded && one.fundsOwed.isEmpty() ? null : Wait.CASH);
+    waits.add(one.isFunded() && one.fundsOwed.isEmpty() ? null : Wait.CASH);
     return waits.stream().filter(Objects::nonNull).findFirst().orElse(null);
   }
 

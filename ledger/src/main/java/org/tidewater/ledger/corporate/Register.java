@@ -1,5 +1,9 @@
 package org.tidewater.ledger.corporate;
 
+import org.tidewater.ledger.context.RecordDates;
+import org.tidewater.ledger.view.Alarm;
+import java.util.TreeSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
@@ -55,6 +59,9 @@ final class Register {
 
   /** An action that is unknown, with a record time no later, has been paid and forgotten. */
   private long forgottenMillis;
+
+  /** The vouchers of which the parent, after a loss, has given another amount than it first did. */
+  private final Set<Asset> disputed = new TreeSet<>();
 
   private long tidyMillis = Timers.NEVER;
 
@@ -231,6 +238,19 @@ final class Register {
         : context.nowMillis() >= one.terms().recordMillis() || one.stage() != ActionStage.ANNOUNCED;
   }
 
+  /** After a loss, the parent has said something else of proceeds that it had credited. */
+  void dispute(Asset... vouchers) {
+    disputed.addAll(List.of(vouchers));
+    context.raise(Alarm.PROCEEDS_DIFFER);
+  }
+
+  /** See {@link RecordDates#mayDiffer}. */
+  boolean mayDiffer(Asset voucher, long restarts) {
+    return restarts > 0 && (disputed.contains(voucher)
+        || all.values().stream()
+            .anyMatch(one -> one.stage() == ActionStage.DUE && one.toldAtRestarts != restarts && one.voucher().equals(voucher)));
+  }
+
   long heapBytes() {
     return heapBytes;
   }
@@ -238,7 +258,7 @@ final class Register {
   Frozen freeze() {
     Frozen times =
         Frozen.copyOf(out ->
-            out.writeLongs(latestCutoffMillis, latestMoveMillis, forgottenMillis, tidyMillis));
+            out.writeLongs(latestCutoffMillis, latestMoveMillis, forgottenMillis, tidyMillis).writeList(disputed, Asset::write));
     Accounts names = all.isEmpty() ? null : book.frozenAccounts();
     List<Frozen> each =
         all.values().stream().map(one -> one.freeze(requireNonNull(names))).toList();
@@ -250,6 +270,7 @@ final class Register {
     latestMoveMillis = in.readLong();
     forgottenMillis = in.readLong();
     tidyMillis = in.readLong();
+    disputed.addAll(in.readList(Asset::read));
     in.readList(_ -> Distribution.read(in, book, context.salt())).forEach(this::add);
   }
 }

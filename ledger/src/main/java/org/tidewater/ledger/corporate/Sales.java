@@ -73,8 +73,17 @@ final class Sales {
     return secretAfter(sold.getOrDefault(voucher, 0L), voucher);
   }
 
+  /** Bits for the next sale, which nobody outside can work out, even from its secret. */
+  long draw(String purpose, Asset voucher) {
+    return derive(purpose, sold.getOrDefault(voucher, 0L), voucher).word0();
+  }
+
   private Secret secretAfter(long units, Asset voucher) {
-    ByteWriter subject = new ByteWriter().writeString("sale").writeLong(units);
+    return derive("sale", units, voucher);
+  }
+
+  private Secret derive(String purpose, long units, Asset voucher) {
+    ByteWriter subject = new ByteWriter().writeString(purpose).writeLong(units);
     voucher.write(subject);
     context.config().name().write(subject);
     return context.seals().derive(subject, context.hasher());
@@ -129,9 +138,8 @@ final class Sales {
   boolean placeStrays(List<Distribution> open) {
     if (rebuild.suspense().wasEverUsed()) {
       open.stream()
-          .map(one -> one.terms().currency())
+          .map(Distribution::voucher)
           .distinct()
-          .map(Vouchers::of)
           .forEach(this::recogniseNext);
     }
     for (Stray stray : List.copyOf(strays)) {
@@ -164,12 +172,12 @@ final class Sales {
     return strays.isEmpty();
   }
 
-  /** At the depository: only one child buys vouchers. False while that cannot be told. */
+  /** At the depository: only one child buys each voucher. False while that cannot be told. */
   boolean handDownPurchases(Function<Asset, @Nullable Link> payers) {
     for (Stray stray : List.copyOf(strays)) {
       HashLock hash = stray.hash();
       Leg leg = stray.vouchers();
-      Link payer = payers.apply(requireNonNull(Vouchers.currencyOf(leg.asset())));
+      Link payer = payers.apply(leg.asset());
       if (rebuild.suspense().find(hash, Direction.IN, leg) == null) {
         strays.remove(stray);
       } else if (payer != null && !rebuild.isAbsent(payer.neighbour())) {

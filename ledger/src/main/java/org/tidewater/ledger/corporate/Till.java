@@ -77,8 +77,7 @@ final class Till {
 
   /** Vouchers stop at an institution, which pays in cash. */
   Asset paidIn(Distribution one) {
-    Asset currency = one.terms().currency();
-    return context.config().role() == Role.INSTITUTION ? currency : Vouchers.of(currency);
+    return context.config().role() == Role.INSTITUTION ? one.terms().currency() : one.voucher();
   }
 
   /** The depository issues what it pays. */

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.liquidity;
 
+import org.tidewater.ledger.context.RecordDates;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.Desks;
 import org.tidewater.ledger.book.Book;
@@ -82,8 +83,10 @@ public final class Pauses {
    * When the pause of one that has just been funded ends. One that {@code resumes} keeps any end
    * that it had, as far as its policy and its deadline now allow, or its owner could draw until a
    * pause was short.
+   *
+   * @param payoutMillis when the cash came of the payout that has funded it, or 0
    */
-  long endMillis(Claimant one, ResolvedLeg stake, boolean resumes, long chainMillis) {
+  long endMillis(Claimant one, ResolvedLeg stake, boolean resumes, long chainMillis, long payoutMillis) {
     long nowMillis = context.nowMillis();
     long mostMillis = policies.of(stake).mostMillis();
     long earlierMillis = resumes ? one.pauseEndMillis() : 0;
@@ -93,12 +96,26 @@ public final class Pauses {
     }
     Leg leg = one.leg();
     if (mostMillis == 0
-        || (!context.recentCredits().couldPointToACredit(leg) && !isNewsToAnybody(one, stake))) {
+        || (payoutMillis == 0 && !context.recentCredits().couldPointToACredit(leg) && !isNewsToAnybody(one, stake))) {
       return nowMillis;
     }
-    long gapMillis = context.recentCredits().gapMillis(leg, nowMillis);
-    long windowMillis = Math.min(windowMillis(gapMillis, spareMillis(one)), chainMillis);
-    return nowMillis + draw(Math.min(windowMillis, mostMillis));
+    long waitMillis = payoutMillis == 0 || chainMillis != Timers.NEVER ? 0 : waitForPass(one, payoutMillis, mostMillis);
+    long startMillis = Math.max(nowMillis, payoutMillis + waitMillis);
+    long gapMillis = context.recentCredits().gapMillis(leg, startMillis);
+    long spareMillis = spareMillis(one) - (startMillis - nowMillis);
+    long windowMillis = Math.min(windowMillis(gapMillis, spareMillis), chainMillis);
+    return startMillis + draw(Math.min(windowMillis, mostMillis - waitMillis));
+  }
+
+  /**
+   * How long after a payout's cash the pause starts. When this account's turn came shows how many
+   * sort before it, so that must not count.
+   */
+  private long waitForPass(Claimant one, long payoutMillis, long mostMillis) {
+    long spareMillis = spareMillis(one);
+    long spareThenMillis = spareMillis == 0 ? 0 : spareMillis + context.nowMillis() - payoutMillis;
+    // A shorter policy shortens it in proportion.
+    return Math.min(RecordDates.PASS_MILLIS * mostMillis / MOST_MILLIS, spareThenMillis / MOST_PARTS);
   }
 
   /**

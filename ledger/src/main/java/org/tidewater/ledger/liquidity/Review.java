@@ -1,5 +1,7 @@
 package org.tidewater.ledger.liquidity;
 
+import org.tidewater.ledger.context.RecordDates;
+import org.tidewater.ledger.book.Account;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.NavigableMap;
@@ -151,7 +153,7 @@ final class Review {
     // Only one that a control has just sent back to the line has had the same funds before.
     one.setPauseEnd(
         pauses.endMillis(
-            one, stake, one.joinedMillis() == nowMillis, mostMillisBeforeProceeds(one)));
+            one, stake, one.joinedMillis() == nowMillis, mostMillisBeforeProceeds(one), payoutThatFunded(one, stake)));
     if (one.pauseEndMillis() > nowMillis) {
       lines.change(one, stake, Claim.PAUSED);
       watchIfBlock(one, stake);
@@ -160,6 +162,20 @@ final class Review {
       endPause(one, stake);
     }
     claimants.wake(one.slot());
+  }
+
+  /** When the cash came of a payout without which it would still be short, or 0. */
+  private long payoutThatFunded(Claimant one, ResolvedLeg stake) {
+    RecordDates payouts = context.recordDates();
+    long cashMillis = 0;
+    for (int share = 0; payouts.hasPaidLately() && share < stake.shares(); share++) {
+      Account account = stake.account(share);
+      Line line = lines.find(stake, share);
+      long claimed = line == null ? 0 : Entry.plus(line.reservedAbove(one.priority()), line.reservedAt(one.priority()));
+      long spare = Math.max(0, account.available(stake.asset()) - claimed) - stake.units(share);
+      cashMillis = Math.max(cashMillis, payouts.payoutThatFunded(account.path(), stake.asset(), one.joinedMillis(), spare));
+    }
+    return cashMillis;
   }
 
   private long mostMillisBeforeProceeds(Claimant one) {

@@ -295,7 +295,7 @@ final class Inference {
 
   /**
    * Otherwise a child could make value, by owning up to a payment that it cannot meet. Its vouchers
-   * may be credited again only once this is known, and their debit then waits in suspense.
+   * may be credited again only once this is known, and both sides then wait in suspense.
    */
   private boolean canPay(@Nullable Witness payer, Leg leg) {
     if (payer == null) {

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.rebuild;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -264,7 +266,7 @@ final class Restatement {
         child.link.send(new Message.Locked(asset.tree(), due.attempt()));
       }
       long balance =
-          omnibus.balance(asset) + changes.merge(asset, settlement.signedUnits(), Long::sum);
+          omnibus.balance(asset) + context.aftermath().withheld(child.name(), asset) + changes.merge(asset, settlement.signedUnits(), Long::sum);
       due.shownPosition = child.link.sent() + 1;
       Seal seal =
           context.config().role().isHub() || due.holder != code
@@ -305,13 +307,18 @@ final class Restatement {
       }
     }
     sortByLinks(left);
+    Set<Settlement> unposted = new LinkedHashSet<>();
+    left.stream().map(due -> due.settlement).filter(leg -> leg.isDebit() && suspense.mayBeUnfunded(leg)).forEach(unposted::add);
     // Where the order is lost, a debit may have to wait a round for its credit.
     for (boolean moved = true; moved; ) {
       moved = false;
       List<Due> round = left;
       left = new ArrayList<>();
       for (Due due : round) {
-        if (tryToPost(due)) {
+        Settlement leg = due.settlement;
+        boolean awaitsItsDebit = suspense.mayBeUnfunded(leg) && (unposted.contains(leg.opposite()) || suspense.awaitsItsDebit(leg));
+        if (!awaitsItsDebit && tryToPost(due)) {
+          unposted.remove(leg);
           moved = true;
         } else {
           left.add(due);

@@ -60,6 +60,7 @@ final class Bookkeeper {
     long balance = book.settle(child.omnibus, asset, record.units(), direction, cause);
     child.omnibus.markPosted(asset, cause.childPosition());
     if (makesSeals) {
+      balance += context.aftermath().withheld(child.link.neighbour(), asset);
       child.link.sendSettled(
           record.subject(child.code(), cause.childPosition()), proof.secret(), balance, other);
     } else {

@@ -140,16 +140,9 @@ public final class Descent {
         posting.seal(),
         HolderCode.ABOVE,
         null);
-    if (posting.balance() != total - context.aftermath().unbooked(asset) && !mayLag(asset)) {
+    if (posting.balance() != total - context.aftermath().unbooked(asset) && !(Vouchers.isOne(asset) && context.recordDates().mayDiffer(asset))) {
       context.raise(Alarm.OMNIBUS_MISMATCH);
     }
-  }
-
-  /**
-   * After a rebuild, one end of a link may have yet to book a corporate action's vouchers again.
-   */
-  private boolean mayLag(Asset asset) {
-    return Vouchers.isOne(asset) && requireNonNull(gate.parent()).restarts() > 0;
   }
 
   /** The venue settles a match. The payer first, so that no total is ever above what was issued. */

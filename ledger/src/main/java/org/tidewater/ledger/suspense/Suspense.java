@@ -1,5 +1,6 @@
 package org.tidewater.ledger.suspense;
 
+import org.tidewater.protocol.value.Vouchers;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -139,6 +140,9 @@ public final class Suspense {
     }
     count(entry, -1);
     onRemoval.accept(entry.settlement());
+    if (entry.settlement().isDebit() && mayBeUnfunded(entry.settlement())) {
+      context.later(() -> retry(entry.hash()));
+    }
     marks.remove(entry.settlement(), entry.payer());
     legsUnder(entry.hash()).forEach(leg -> marks.add(leg, payerOf(leg)));
     for (Pocket pocket : pocketsOf(entry)) {
@@ -150,12 +154,38 @@ public final class Suspense {
     }
   }
 
-  private static boolean isToBeParked(SuspenseEntry entry) {
-    return !entry.settlement().isDebit() && !entry.parked();
+  private boolean isToBeParked(SuspenseEntry entry) {
+    return !entry.settlement().isDebit() && !entry.parked() && withheldFrom(entry) == null;
+  }
+
+  /** A rebuilt depository believes a payment in vouchers before it has credited the payer again. */
+  public boolean mayBeUnfunded(Settlement leg) {
+    return context.config().role().isRoot() && Vouchers.isOne(leg.leg().asset());
+  }
+
+  /** So no child gets such a credit ahead of its debit, or two could make vouchers from nothing. */
+  public boolean awaitsItsDebit(Settlement credit) {
+    return !credit.isDebit()
+        && mayBeUnfunded(credit)
+        && under(credit.attempt().hash()).stream().anyMatch(one -> one.settlement().equals(credit.opposite()));
+  }
+
+  private boolean isHeldBack(SuspenseEntry entry) {
+    return withheldFrom(entry) != null && awaitsItsDebit(entry.settlement());
+  }
+
+  /** The child whose credit this is, if it is one of those. */
+  private @Nullable LedgerName withheldFrom(SuspenseEntry entry) {
+    SuspenseEntry.Owner owner = entry.owner();
+    if (owner == null || entry.settlement().isDebit() || !mayBeUnfunded(entry.settlement())) {
+      return null;
+    }
+    AccountPath account = owner.split().allocations().getFirst().account();
+    return account.isOmnibus() ? account.child() : null;
   }
 
   private void count(SuspenseEntry entry, int sign) {
-    if (under(entry.hash()).stream().anyMatch(Suspense::isToBeParked)) {
+    if (under(entry.hash()).stream().anyMatch(this::isToBeParked)) {
       toPark.add(entry.hash());
     } else {
       toPark.remove(entry.hash());
@@ -166,6 +196,10 @@ public final class Suspense {
     }
 
     Leg leg = entry.settlement().leg();
+    LedgerName child = withheldFrom(entry);
+    if (child != null) {
+      context.aftermath().addWithheld(child, leg.asset(), sign * leg.amount().units());
+    }
     if (entry.settlement().isDebit()) {
       boolean isChilds = pocketsOf(entry).stream().anyMatch(one -> one.account().isOmnibus());
       context.aftermath().addUnbooked(leg.asset(), sign * leg.amount().units(), isChilds);
@@ -300,21 +334,27 @@ public final class Suspense {
   /** Books it, now or when those accounts can pay. */
   public void give(SuspenseEntry entry, SuspenseEntry.Owner owner) {
     remove(entry);
-    if (!tryToBook(entry, owner)) {
-      add(entry.ownedBy(owner));
+    SuspenseEntry owned = entry.ownedBy(owner);
+    if (isHeldBack(owned)) {
+      unpark(entry);
+      add(new SuspenseEntry(entry.settlement(), entry.posting(), false, owner, entry.isOffset()));
+    } else if (!tryToBook(entry, owner)) {
+      add(owned);
     }
   }
 
   private boolean tryToBook(SuspenseEntry entry, SuspenseEntry.Owner owner) {
     Settlement settlement = entry.settlement();
     ResolvedLeg stake = book.resolve(owner.split());
-
-    if (entry.parked()) {
-      book.debit(
-          inSuspense(settlement),
-          SuspenseEntry.Placing.inside(settlement).causeOf(settlement, null));
-    }
+    unpark(entry);
     return tryToPost(book, settlement, stake, entry.posting().causeOf(settlement, owner.origin()));
+  }
+
+  private void unpark(SuspenseEntry entry) {
+    Settlement credit = entry.settlement();
+    if (entry.parked()) {
+      book.debit(inSuspense(credit), SuspenseEntry.Placing.inside(credit).causeOf(credit, null));
+    }
   }
 
   /** False if the accounts cannot pay it, or the total has no room for it. */
@@ -347,12 +387,13 @@ public final class Suspense {
   }
 
   private void retry(Pocket pocket) {
-    for (HashLock hash :
-        List.copyOf(waiting.getOrDefault(pocket, Collections.emptyNavigableSet()))) {
-      for (SuspenseEntry entry : under(hash)) {
-        if (entry.owner() != null && tryToBook(entry, entry.owner())) {
-          remove(entry);
-        }
+    List.copyOf(waiting.getOrDefault(pocket, Collections.emptyNavigableSet())).forEach(this::retry);
+  }
+
+  private void retry(HashLock hash) {
+    for (SuspenseEntry entry : under(hash)) {
+      if (entry.owner() != null && !isHeldBack(entry) && tryToBook(entry, entry.owner())) {
+        remove(entry);
       }
     }
   }

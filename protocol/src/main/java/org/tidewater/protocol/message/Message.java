@@ -1,5 +1,6 @@
 package org.tidewater.protocol.message;
 
+import org.tidewater.protocol.value.Vouchers;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.ActionId;
@@ -281,8 +282,20 @@ public sealed interface Message {
   /** About a corporate action, in the securities tree. From level 3. */
   sealed interface OfActions extends Message {}
 
-  /** Downwards, how far the depository has taken an action. Upwards, one that it may have lost. */
-  record Notice(ActionTerms terms, ActionStage stage, Seal seal) implements OfActions {}
+  /**
+   * Downwards, how far the depository has taken an action. Upwards, one that it may have lost.
+   *
+   * @param series of its vouchers. Only the depository knows which paying ledger that stands for
+   */
+  record Notice(ActionTerms terms, ActionStage stage, int series, Seal seal) implements OfActions {
+    public Notice {
+      Vouchers.checkSeries(series);
+    }
+
+    public Asset voucher() {
+      return Vouchers.of(terms.currency(), series);
+    }
+  }
 
   /**
    * The child held this position at the record time, and is paid for it. The vouchers are now in

@@ -51,7 +51,7 @@ public final class MessageCodec {
   /** The size of each type of message, by its tag, or 0 where there is none. */
   private static final int[] BYTES = {
     0, 59, 33, 33, 41, 75, 50, 42, 41, 51, 43, 34, 34, 42, 9, 6, 5, 13, 67, 83, 49, 5, 3, 0, 0, 0,
-    0, 0, 2, 6, 9, 9, 161, 1, 0, 41, 41, 1, 59, 53, 54, 79, 57, 57, 0, 81, 9, 5, 10, 9, 17, 9, 0, 0,
+    0, 0, 2, 6, 9, 9, 161, 1, 0, 41, 41, 1, 59, 53, 54, 83, 57, 57, 0, 81, 9, 5, 10, 9, 17, 9, 0, 0,
     0, 0, 34, 41, 161, 10, 67, 521
   };
 
@@ -165,7 +165,7 @@ public final class MessageCodec {
       }
       case Message.Notice m -> {
         m.terms().write(out.writeByte(41));
-        m.seal().write(out.writeEnum(m.stage()));
+        m.seal().write(out.writeEnum(m.stage()).writeInt(m.series()));
       }
       case Message.Proceeds m -> {
         m.action().write(out.writeByte(42));
@@ -382,7 +382,7 @@ public final class MessageCodec {
       case 39 -> readSeek(in);
       case 41 ->
           new Message.Notice(
-              ActionTerms.read(in), in.readEnum(ActionStage.values()), Seal.read(in));
+              ActionTerms.read(in), in.readEnum(ActionStage.values()), in.readInt(), Seal.read(in));
       case 42 -> new Message.Proceeds(ActionId.read(in), Amount.read(in), Secret.read(in));
       case 43 -> new Message.Present(HashLock.read(in), Leg.read(in), Deadline.read(in));
       case 40 -> {

@@ -3,18 +3,32 @@ package org.tidewater.protocol.value;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The securities in which cash proceeds go down the securities tree. Each currency has one, and one
- * unit of it is worth one minor unit. Its ISIN is XVDUE, the currency, 000 and a check digit.
+ * The securities in which cash proceeds go down the securities tree. One unit is worth one minor
+ * unit. Each paying ledger has a series of its own, so it is never asked to buy another's. The ISIN
+ * is XVDUE, the currency, three characters for the series, and a check digit.
  */
 public final class Vouchers {
+  private static final int RADIX = 36;
+
+  /** How many there are for each currency. */
+  public static final int SERIES = RADIX * RADIX * RADIX;
+
   private static final long FIRST = Asset.of("XVDUE0000000").packed();
   private static final long AFTER_LAST = Asset.of("XVDUF0000000").packed();
 
   private Vouchers() {}
 
-  public static Asset of(Asset currency) {
+  public static Asset of(Asset currency, int series) {
+    long stem = Asset.of("XVDUE" + currency.code() + "0000").stem() + checkSeries(series);
     // Going through a scale works out the check digit.
-    return Asset.of("XVDUE" + currency.code() + "0000").withDecimals(1).inWholeUnits();
+    return new Asset(stem * RADIX).withDecimals(1).inWholeUnits();
+  }
+
+  public static int checkSeries(int series) {
+    if (series < 0 || series >= SERIES) {
+      throw new IllegalArgumentException("no such series of vouchers");
+    }
+    return series;
   }
 
   /** Whether its ISIN is among those kept for vouchers. */
@@ -25,6 +39,7 @@ public final class Vouchers {
   /** Null unless it is some currency's voucher. */
   public static @Nullable Asset currencyOf(Asset asset) {
     String code = isOne(asset) ? asset.code().substring(5, 8) : "";
-    return code.matches("[A-Z]{3}") && of(Asset.of(code)).equals(asset) ? Asset.of(code) : null;
+    int series = (int) (asset.stem() % SERIES);
+    return code.matches("[A-Z]{3}") && of(Asset.of(code), series).equals(asset) ? Asset.of(code) : null;
   }
 }

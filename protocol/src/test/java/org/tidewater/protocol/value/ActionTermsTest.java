@@ -44,8 +44,9 @@ class ActionTermsTest {
 
   @Example
   void aVoucherNamesItsCurrency() {
-    assertThat(Vouchers.of(Asset.of("USD")).code()).isEqualTo("XVDUEUSD0004");
-    assertThat(Vouchers.currencyOf(Vouchers.of(EURO))).isEqualTo(EURO);
+    assertThat(Vouchers.of(Asset.of("USD"), 0).code()).isEqualTo("XVDUEUSD0004");
+    assertThat(Vouchers.of(EURO, Vouchers.SERIES - 1).code()).startsWith("XVDUEEURZZZ");
+    assertThat(Vouchers.currencyOf(Vouchers.of(EURO, 77))).isEqualTo(EURO);
     assertThat(Vouchers.currencyOf(SHARE)).isNull();
   }
 
@@ -55,10 +56,10 @@ class ActionTermsTest {
     Amount amount = new Amount(number);
     List<Message> messages =
         List.of(
-            new Message.Notice(atRate(number, 3), stage, new Seal(number)),
+            new Message.Notice(atRate(number, 3), stage, 77, new Seal(number)),
             new Message.Proceeds(ActionId.of("DIV-1"), amount, secret),
             new Message.Present(
-                secret.hash(), new Leg(Vouchers.of(EURO), amount), new Deadline(9_000)));
+                secret.hash(), new Leg(Vouchers.of(EURO, 77), amount), new Deadline(9_000)));
 
     assertThat(MessageRun.of(messages)).containsExactlyElementsOf(messages);
   }

@@ -1,5 +1,8 @@
 package org.tidewater.simulator.oracle;
 
+import org.tidewater.ledger.corporate.ActionReader;
+import java.util.TreeSet;
+import static java.util.Objects.requireNonNull;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +36,6 @@ import org.tidewater.simulator.world.Violation.Promise;
  */
 public final class DividendJudge {
   public static final Asset CURRENCY = Asset.of("EUR");
-  public static final Asset VOUCHER = Vouchers.of(CURRENCY);
   public static final AccountPath AGENT = new AccountPath("paying-agent");
   private static final AccountPath FRACTIONS = new AccountPath("corporate-actions/fractions");
 
@@ -51,7 +53,7 @@ public final class DividendJudge {
   }
 
   public static boolean concerns(Asset asset) {
-    return asset.equals(CURRENCY) || asset.equals(VOUCHER);
+    return asset.equals(CURRENCY) || Vouchers.isOne(asset);
   }
 
   public void rule(LedgerName ledger, ActionId id, Map<AccountPath, Long> positions) {
@@ -69,37 +71,49 @@ public final class DividendJudge {
   }
 
   /**
-   * {@code paid} are the actions that were not withdrawn, and {@code funding} what the agent had.
+   * @param paid the actions that were not withdrawn
+   * @param named each action's paying ledger
+   * @param funding what each agent had
    */
-  public void judge(List<ActionTerms> paid, List<Paper> papers, LedgerName payer, long funding) {
+  public void judge(List<ActionTerms> paid, List<Paper> papers, Map<ActionId, LedgerName> named, long funding) {
     Topology topology = cluster.topology();
-    long bought = 0;
+    ActionReader announced = cluster.books(topology.root(Tree.SECURITIES)).corporateActions();
+    Set<Asset> vouchers = new TreeSet<>();
+    paid.forEach(terms -> vouchers.add(requireNonNull(announced.voucherOf(terms.id()))));
+    Set<Asset> cash = Set.of(CURRENCY);
+    Map<LedgerName, Long> owed = new TreeMap<>();
     for (LedgerName ledger : topology.names()) {
       if (topology.depth(ledger, Tree.SECURITIES) == 0) {
         continue;
       }
       LedgerConfig config = cluster.layout().config(ledger);
       boolean paysCash = config.role() == Role.INSTITUTION;
-      Map<AccountPath, Long> own = ownBalances(ledger, paysCash ? CURRENCY : VOUCHER);
-      Map<AccountPath, Long> other = ownBalances(ledger, paysCash ? VOUCHER : CURRENCY);
-      if (ledger.equals(payer)) {
+      Map<AccountPath, Long> own = ownBalances(ledger, paysCash ? cash : vouchers);
+      Map<AccountPath, Long> other = ownBalances(ledger, paysCash ? vouchers : cash);
+      if (own.containsKey(AGENT) && paysCash) {
         own.remove(AGENT);
         other.remove(AGENT);
+        owed.putIfAbsent(ledger, 0L);
       }
       List<Map<AccountPath, Long>> expected = earnings(ledger, paid, papers);
       if (!expected.contains(own) || !other.isEmpty()) {
         throw Promise.PROCEEDS.broken(
             "%s has %s and %s, where the replay gives %s".formatted(ledger, own, other, expected));
       }
-      bought += paysCash ? own.values().stream().mapToLong(Long::longValue).sum() : 0;
+      for (ActionTerms terms : paysCash && !config.isFund() ? paid : List.<ActionTerms>of()) {
+        long position = positions(ledger, terms, papers).getFirst().values().stream().mapToLong(Long::longValue).sum();
+        owed.merge(requireNonNull(named.get(terms.id())), earned(terms, position), Long::sum);
+      }
     }
-    long cash = ownBalances(payer, CURRENCY).getOrDefault(AGENT, 0L);
-    long vouchers = ownBalances(payer, VOUCHER).getOrDefault(AGENT, 0L);
-    if (cash != funding - bought || vouchers != bought) {
-      throw Promise.PROCEEDS.broken(
-          "institutions have %d, but the agent paid %d for %d vouchers"
-              .formatted(bought, funding - cash, vouchers));
-    }
+    owed.forEach((payer, units) -> {
+      long spent = funding - ownBalances(payer, cash).getOrDefault(AGENT, 0L);
+      long bought = ownBalances(payer, vouchers).getOrDefault(AGENT, 0L);
+      if (spent != units || bought != units) {
+        throw Promise.PROCEEDS.broken(
+            "the actions that name %s owe institutions %d, but it paid %d for %d vouchers"
+                .formatted(payer, units, spent, bought));
+      }
+    });
   }
 
   private List<Map<AccountPath, Long>> earnings(
@@ -131,6 +145,12 @@ public final class DividendJudge {
 
   private static long earned(ActionTerms terms, long position) {
     return Math.floorDiv(Math.multiplyExact(position, terms.numerator()), terms.denominator());
+  }
+
+  private Map<AccountPath, Long> ownBalances(LedgerName ledger, Set<Asset> assets) {
+    Map<AccountPath, Long> sums = new TreeMap<>();
+    assets.forEach(asset -> ownBalances(ledger, asset).forEach((account, units) -> sums.merge(account, units, Long::sum)));
+    return sums;
   }
 
   private Map<AccountPath, Long> ownBalances(LedgerName ledger, Asset asset) {

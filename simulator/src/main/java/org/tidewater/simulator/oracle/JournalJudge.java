@@ -1,5 +1,6 @@
 package org.tidewater.simulator.oracle;
 
+import org.tidewater.ledger.corporate.ActionReader;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -54,9 +55,11 @@ final class JournalJudge {
 
   /** A rebuilt parent gives no statement of an omnibus until it has credited those again. */
   private static boolean owesVouchers(LedgerReader parent, LedgerName child) {
-    BalanceQuery query =
-        new BalanceQuery(AccountPath.omnibusOf(child), null, DividendJudge.VOUCHER, 0, null, 1);
-    return parent.whyUnreadable(query) == Refusal.PROCEEDS_TO_COME;
+    ActionReader actions = parent.corporateActions();
+    return actions.list(null, Integer.MAX_VALUE).stream()
+        .map(action -> actions.voucherOf(action.terms().id()))
+        .map(voucher -> new BalanceQuery(AccountPath.omnibusOf(child), null, voucher, 0, null, 1))
+        .anyMatch(query -> parent.whyUnreadable(query) == Refusal.PROCEEDS_TO_COME);
   }
 
   private static ParentStatement statement(LedgerReader parent, LedgerName child) {

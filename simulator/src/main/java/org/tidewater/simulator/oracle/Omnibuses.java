@@ -36,7 +36,7 @@ final class Omnibuses {
   private final Map<Held, Leg> locks = new HashMap<>();
   private final Map<Account, NavigableMap<Long, Long>> balances = new HashMap<>();
   private final Set<Asset> assets = new TreeSet<>();
-  private final Map<ActionId, ActionTerms> actions = new HashMap<>();
+  private final Map<ActionId, Message.Notice> actions = new HashMap<>();
 
   Omnibuses(Trust trust) {
     this.trust = trust;
@@ -77,7 +77,7 @@ final class Omnibuses {
       case Message.Refunded m ->
           require(locks.remove(new Held(sent.to(), m.tree(), m.attempt(), m.direction())), sent);
       case Message.Settled m -> book(sent, m);
-      case Message.Notice m -> actions.put(m.terms().id(), m.terms());
+      case Message.Notice m -> actions.put(m.terms().id(), m);
       case Message.Proceeds m when m.secret().equals(Message.Proceeds.IN_VOUCHERS) ->
           credit(sent, m);
       default -> {} // The rest move no value.
@@ -100,8 +100,9 @@ final class Omnibuses {
   }
 
   private void credit(Sent sent, Message.Proceeds proceeds) {
-    ActionTerms terms = requireNonNull(actions.get(proceeds.action()));
-    Asset voucher = Vouchers.of(terms.currency());
+    Message.Notice notice = requireNonNull(actions.get(proceeds.action()));
+    ActionTerms terms = notice.terms();
+    Asset voucher = notice.voucher();
     long earned = proceeds.position().units() * terms.numerator() / terms.denominator();
     assets.add(voucher);
     history(sent.to(), voucher)

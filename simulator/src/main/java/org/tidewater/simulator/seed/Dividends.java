@@ -17,7 +17,7 @@ import org.tidewater.simulator.world.Draw;
 
 /**
  * Desks trade, transfer and move across the record times and payments of a few dividends, under any
- * fault that loses no work. It has a network of its own, with a paying ledger.
+ * fault that loses no work. It has a network of its own, with two paying ledgers.
  */
 final class Dividends {
   private static final int AFTER_PAYMENT_MILLIS = 4_000;

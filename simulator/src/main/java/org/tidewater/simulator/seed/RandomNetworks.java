@@ -45,14 +45,14 @@ final class RandomNetworks {
     return Layout.of(shapes.sketch).with(shapes.tuning());
   }
 
-  /** The same, with one more institution just under the depository. */
+  /** The same, with two more institutions just under the depository. */
   static Layout drawWithPayingLedger(Dice dice) {
     RandomNetworks shapes = new RandomNetworks(dice);
     shapes.drawTrees();
-    shapes.sketch.institution(
-        Registrars.PAYER.value(),
-        TopologyBuilder.DEPOSITORY,
-        shapes.parent(shapes.banks, Ladder.MAX_ROUTE - 1));
+    for (LedgerName payer : Registrars.PAYERS) {
+      shapes.sketch.institution(
+          payer.value(), TopologyBuilder.DEPOSITORY, shapes.parent(shapes.banks, Ladder.MAX_ROUTE - 1));
+    }
     return Layout.of(shapes.sketch).with(shapes.tuning());
   }
 

@@ -45,7 +45,7 @@ import org.tidewater.simulator.world.Violation.Promise;
  * says.
  */
 final class Registrars {
-  static final LedgerName PAYER = new LedgerName("paying-ledger");
+  static final List<LedgerName> PAYERS = List.of(new LedgerName("paying-ledger"), new LedgerName("other-payer"));
 
   private static final long FUNDING = 1_000_000_000_000L;
   private static final int MISTYPED_PERCENT = 50;
@@ -63,6 +63,7 @@ final class Registrars {
   private final LedgerName depository;
   private final List<ActionTerms> actions = new ArrayList<>();
   private final Set<ActionId> regretted = new HashSet<>();
+  private final Map<ActionId, LedgerName> named = new TreeMap<>();
   private boolean isOver;
 
   Registrars(Simulation simulation, PaperTrail trail, RebuildJudge outcomes, Dice dice) {
@@ -80,9 +81,11 @@ final class Registrars {
   void fund(RandomDeals deals) {
     LedgerName cashRoot = cluster.topology().root(Tree.CASH);
     Leg cash = new Leg(DividendJudge.CURRENCY, new Amount(FUNDING));
-    simulation.open(Map.of(PAYER, List.of(DividendJudge.AGENT)));
-    trail.instruct(cashRoot, new Order.Issue(Simulation.mainAccount(cashRoot), cash), _ -> {});
-    deals.topUp(PAYER, Split.of(cash.asset(), cash.amount(), DividendJudge.AGENT));
+    for (LedgerName payer : PAYERS) {
+      simulation.open(Map.of(payer, List.of(DividendJudge.AGENT)));
+      trail.instruct(cashRoot, new Order.Issue(Simulation.mainAccount(cashRoot), cash), _ -> {});
+      deals.topUp(payer, Split.of(cash.asset(), cash.amount(), DividendJudge.AGENT));
+    }
     simulation.runUntil("the agent's funding is instructed", trail::isAnswered);
     simulation.heal();
   }
@@ -107,10 +110,12 @@ final class Registrars {
               nowMillis + recordMillis,
               nowMillis + paymentMillis,
               0);
+      LedgerName payer = dice.pick(PAYERS);
       actions.add(terms);
+      named.put(terms.id(), payer);
       entitlements.follow(terms.id());
       simulation.after(
-          announcedMillis, () -> operate(depository, new CorporateAction.Announce(terms, PAYER)));
+          announcedMillis, () -> operate(depository, new CorporateAction.Announce(terms, payer)));
       if (dice.percent(10)) {
         regretted.add(terms.id());
       }
@@ -362,6 +367,6 @@ final class Registrars {
             .filter(terms -> !regretted.contains(terms.id()) && viewAt(depository, terms) != null)
             .toList();
     paid.forEach(_ -> simulation.faults().count(FaultKind.DIVIDEND));
-    judge.judge(paid, trail.papers(), PAYER, FUNDING);
+    judge.judge(paid, trail.papers(), named, FUNDING);
   }
 }
