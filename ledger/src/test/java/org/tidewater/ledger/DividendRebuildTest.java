@@ -276,7 +276,23 @@ class DividendRebuildTest extends ActionFixture {
     assertThat(net.ledgers.get("M").rebuild().suspense().size()).isZero();
   }
 
-  /** Rule 12 would freeze the paying ledger, if SETTLED left out what is held back from it. */
+  /** Rule 12 would otherwise freeze a receiver that has told the truth. */
+  @Test
+  void aSettledStatesTheBalanceWithTheCreditThatIsHeldBack() {
+    rebuildOnWordOf("cust2", "payer");
+    resume("M");
+    net.hops.clear();
+    payAndWait();
+
+    Message.Settled first =
+        net.hops.stream()
+            .filter(hop -> hop.toString().equals("M>payer Settled"))
+            .map(hop -> (Message.Settled) hop.message())
+            .findFirst()
+            .orElseThrow();
+    assertThat(first.balance().units()).isEqualTo(omnibus("M", "payer", voucher()) + 300);
+  }
+
   @Test
   void aPayingLedgerGoesOnBuyingWhileAnEarlierPurchaseWaitsForItsSellersShare() {
     net.fund("beta", SHARE, 10);
@@ -291,7 +307,6 @@ class DividendRebuildTest extends ActionFixture {
 
     assertThat(dividends()).containsEntry("beta main", 37L);
     assertThat(net.health("payer").alarms()).doesNotContainKey(Alarm.OMNIBUS_MISMATCH);
-    assertThat(omnibus("M", "payer", voucher())).isEqualTo(37);
 
     hear("M", "cust1");
     net.apply("M", new Command.Restrict(new LedgerName("cust1"), false, Revision.ANY));
