@@ -41,6 +41,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Quarantine](quarantine.md) | How can desks send their lost requests again, with nothing done twice or to the wrong account? |
 | [The new epoch in a user's hands](next-step.md) | How is a new epoch taken up, so that no old script acts, and how does an operator know the next step? |
 | [Corporate actions](corporate-actions.md) | How is each holder paid a dividend once, through a tree that hides its holders? |
+| [Blurred proceeds](blurred-proceeds.md) | How can holders get exact dividends, while the roots that carry the cash learn no holding? |
 | **The system** | |
 | [The shape of the ledger](shape-of-the-ledger.md) | How does one state machine play every role? |
 | [The consensus library](consensus-library.md) | Why MicroRaft at first, and what had to be built around it? |

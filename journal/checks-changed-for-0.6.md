@@ -146,8 +146,8 @@ A third model read the diff from `eecf645c` to `8e9f676d`, which also brought pa
 
 | Guard | What it lets through | Remedy |
 |---|---|---|
-| A rebuild's test that a payer can pay | It was dropped for vouchers. Two children that invented a transfer gave one of them 1,000,000 vouchers, though no action had been announced. The same lie in shares gave nothing | Half done in `8e9eafdf`. The gain is now bounded by what is left to pay, which is [an open bug](bugs/liars-take-unpaid-vouchers.md) |
-| Rule 12, and the comparison that ends a rebuild | They leave vouchers out. Rule 12 does so for good on a link that has once been restarted, so a later difference there raises no alarm | Leave them out only until the proceeds have been credited again |
+| A rebuild's test that a payer can pay | It was dropped for vouchers. Two children that invented a transfer gave one of them 1,000,000 vouchers, though no action had been announced. The same lie in shares gave nothing | Half done in `8e9eafdf`, which bounded the gain by what is left to pay. Since [mended](bugs/liars-take-unpaid-vouchers.md) |
+| Rule 12, and the comparison that ends a rebuild | They leave vouchers out. Rule 12 does so for good on a link that has once been restarted, so a later difference there raises no alarm | Leave them out only until the proceeds have been credited again. That has been done for rule 12 |
 | Checksums of postings | Those that wait for [their thread](threads-under-one-log.md) have none, for up to 32 entries and four batches. They used to have none only within a command | Damage there reaches one replica's page. A quiet ledger's last few can wait for long, so write them when it falls idle |
 | Privacy of an institution's own work | [Whether a leader is working](steady-leaders.md) went by all its entries, moves among them. That decides when it hands over, which its parent sees | Mended in `252b1103`, with `WorkingInstitutionTest`. Only a parent's messages count |
 

@@ -17,8 +17,7 @@ The first design had five messages and twelve rules, and covered splits and rede
 | The record waits for attempts in doubt | It does not. A child that may own one is paid later | One lost trade no longer stops a security for everybody |
 | Moves wait from the record time until `RECORD`, which refunds internal attempts | Nothing waits. A move goes by the ledger's clock, and an attempt by its cut-off | A saved position is amended by what comes late |
 | After a loss, `approvals` asks on which side each move fell | The payout is held until `confirm`, with `correct` for single accounts | A move that is entered anew has a new time, and only a person knows the old one |
-| Vouchers are sold at a daily time | A second after they come | The payment time is public already, and holders are paid hours sooner |
-| A funded trade pauses 20 minutes after a payout | It takes the usual pause | The pass is paced, and not held to 20 minutes. This hides less: see below |
+| Vouchers are sold at a daily time | A second after they come, [in pieces](blurred-proceeds.md) | The payment time is public already, and holders are paid hours sooner |
 | A read syncs up to the depository | To the parent only | What a parent has yet to credit, nobody has been told |
 | Funds are credited by a message | By an internal transfer, whose secret the parent derives | Locks, rule 12 and rebuilds need no new case |
 
@@ -29,8 +28,10 @@ The model, `dividend.pml`, was written after the code and not before. Its four w
 - **"A lost sale is an ordinary trade, so the rebuild finds it."** It finds the legs that a neighbour remembers. If the seller and its bank went back together, the cash stayed at the cash root for a desk to claim, and no desk has a paper for a ledger's own sale. A sale's secret now follows from the total sold before it, so rebuilt books can ask for it.
 - **Only the last sale can be lost.** A run of them can, so the books walk the chain.
 - **A sale has one side at a ledger.** A paying ledger that holds the security sells to itself, under one hash.
-- **A hub can always book a lost sale first.** The debit needed the credit of the payout, which waited for that sale to leave suspense. Our first mend believed any child's payment in vouchers, so two liars could make them from nothing (`RebuildLiarsTest`). It is now bounded by what is left to pay. A bound by the child's own share would be tighter, but that is not known until the rebuild has ended.
-- **Round lots hide a holding.** They do not, since the rest follows a second later. With no cash of its own in `income`, a root sees the exact proceeds of 40 holders in 40. With 10,000 there it sees none exactly, and is 6% out at the median (`DividendAmountsTest`). Blurring by default would need somebody to lend that cash, or holders to wait for the next payment.
+- **A hub can always book a lost sale first.** The debit needed the credit of the payout, which waited for that sale to leave suspense. Our first mend believed any child's payment in vouchers, so two liars could make them from nothing (`RebuildLiarsTest`). A bound by what is left to pay still let them gain. Now [the credit waits with its debit](bugs/liars-take-unpaid-vouchers.md).
+- **Round lots hide a holding.** They do not, since the rest follows a second later. With no cash of its own in `income`, a root sees the exact proceeds of 40 holders in 40. With 10,000 there it sees none exactly, and is 6% out at the median. We then thought that blurring by default would need somebody to lend that cash. [It does not](blurred-proceeds.md).
+- **The usual pause is enough for a trade that a payout funds.** A pass over 40 million accounts takes 203 s, and half of all pauses can be under a minute. The pause now counts from 20 minutes after the cash came, as first designed. With 0 and with 9,000 accounts before the buyer's, it ends in the same millisecond (`DividendPauseTest`).
+- **Rule 12 can leave vouchers out on a link that was ever restarted.** A wrong balance then passed for good. It is enough to wait for the parent to repeat each `PROCEEDS`.
 
 These stages give each ledger a backup of another age, and so found an older bug too. When both roots were rebuilt, a repeated `HOLD` could cross the depository's proof of that trade, which it then held for ever (`RebuildLateWordsTest`).
 
@@ -49,5 +50,5 @@ The aim was 40 million in 20 minutes, with no entry over 50 ms. Only the default
 
 ## What is left
 
-- A pass over millions of accounts lasts far longer than a pause. A counterparty that leaves a trade short until the payout can time its start, and so estimate how many accounts sort before the buyer's. It must know that the payout is what funded it.
+- A counterparty that can get a desk to agree to trades during the pass can still see when that account was paid, as it can for any credit.
 - Redemptions and splits need a retiring security, proceeds in shares, and open trades rewritten. The gate, the positions and the notices carry over unchanged.

@@ -18,4 +18,4 @@ The first fix had the depository ignore a `HOLD` for a trade that it had ended. 
 
 ## Test
 
-`RebuildLateWordsTest.aHoldThatCrossesTheDepositorysProofLeavesNothingHeld` has the first case. Only the seed has shown the second.
+`RebuildLateWordsTest.aHoldThatCrossesTheDepositorysProofLeavesNothingHeld` has the first case. The test after it has the second, which needs two trades: the cash root takes the first proof, and so repeats `HOLD` for the other. `model/crossing.pml` fails without the `RELEASE`.

@@ -11,10 +11,18 @@ While the depository is rebuilt, one child says that it paid vouchers, and anoth
 ## Cause
 
 A payer's word is believed only if its omnibus can meet the payment. But a rebuilt depository credits a child's proceeds again only once that child's lost trades are known, so an honest seller of vouchers cannot meet it yet.
-At first any amount was believed. The bound is now what is left to pay of the actions that are past their record time, and have not paid that child. With no such action the lie gains nothing.
+At first any amount was believed, and then up to what the open actions had left to pay. Either way the credit was booked without its debit.
 
-The cure is to keep the credit in suspense until its debit is booked. That has not been tried. Meanwhile, an operator should look into any debit in vouchers that is still in suspense once a payout has ended.
+## Fix
+
+At the depository, no omnibus is credited with vouchers while the debit under that hash is unbooked. Both wait in suspense, and are booked together once the payer has its own share. A payment that the depository's seal proves is booked as before.
+
+Holding the whole payment until the payout had ended would have been simpler. But the payout waits for a child's lost trades to be known, so each would wait for the other.
+
+The receiver's own books already have the credit, and rule 12 freezes a ledger whose parent states another balance. So `SETTLED` counts what is held back.
+
+A lie that can never be met stays in suspense, and no command removes it. It cannot be dropped by rule, since an honest payer's vouchers may come from a child that is still absent.
 
 ## Test
 
-`RebuildLiarsTest.twoChildrenCannotMakeValueByAPaymentThatNeitherCouldMeet` passes. `DividendRebuildTest.twoChildrenCannotMakeVouchersThatAnotherIsOwed` is expected to fail.
+`DividendRebuildTest.twoChildrenCannotMakeVouchersThatAnotherIsOwed` and the two tests after it, and `model/vouchers.pml`.
