@@ -22,7 +22,7 @@ Each paying ledger now has its own series of vouchers, and the depository hands 
 | Make the paying ledger a setting of the currency, which an operator changes on purpose | Another command, which a rebuilt depository must also get back. The new ledger would still pay the old one's actions |
 | **A voucher for each paying ledger** | Holders learn which actions share one. A ledger that can never pay cannot be replaced |
 
-Two more faults had the same cause. A rebuilt depository booked a lost purchase to the latest paying ledger, whoever had made it. And with separate vouchers alone, an institution would have paid the earlier action, whose ledger was short, with the cash of the later. `Funding` now counts cash by the vouchers that raised it.
+Two more faults had the same cause. A rebuilt depository booked a lost purchase to the latest paying ledger, whoever had made it. And with separate vouchers alone, an institution would have paid the earlier action, whose ledger was short, with the cash of the later. `IncomeCash` now counts cash by the vouchers that raised it.
 
 The series is derived under the depository's key. A counter would have been simpler, but books that had lost an announcement could give its number to another ledger.
 

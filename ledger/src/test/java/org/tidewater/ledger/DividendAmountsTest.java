@@ -42,7 +42,7 @@ class DividendAmountsTest {
   private final Random random = new Random(1);
 
   @ParameterizedTest
-  @CsvSource({"1, 1, 60, 0", "2, 1, 6, 5", "2, 100, 60, 0", "4, 1, 3, 10", "15, 1, 3, 10", "15, 100, 3, 10"})
+  @CsvSource({"1, 1, 60, 0", "2, 1, 6, 5", "2, 100, 40, 0", "4, 1, 3, 10", "15, 1, 3, 10", "15, 100, 3, 10"})
   void theMoreHoldersShareACustodianTheLessItsParentCanTell(int holders, long lot, int mostExact, double leastMedianPercent) {
     int exact = 0;
     List<Double> errors = new ArrayList<>();
@@ -55,7 +55,7 @@ class DividendAmountsTest {
       int[] owners = pay(proceeds, sales);
       SaleLinker attack =
           new SaleLinker(sales, holders, cents -> cents >= LEAST_CENTS / 2 && cents <= MOST_CENTS && cents % (CENTS_A_SHARE * lot) == 0);
-      System.out.println("DEBUG " + attack.likeliestScore + " " + attack.score(owners) + Arrays.toString(proceeds));
+      assertThat(attack.likeliestScore).as("the search has come near its best").isGreaterThan(attack.score(owners) - 12);
 
       exact += (int) Arrays.stream(proceeds).filter(cents -> Arrays.binarySearch(attack.likeliest, cents) >= 0).count();
       errors.addAll(errors(proceeds, attack.samples));

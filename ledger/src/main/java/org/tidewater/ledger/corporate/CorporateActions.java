@@ -56,7 +56,7 @@ public final class CorporateActions implements RecordDates {
   private final Till till;
   private final Certainty certainty;
   private final Payout payout;
-  private final Funding funding;
+  private final IncomeCash incomeCash;
   private final LatePauses latePauses;
   private final Sales sales;
   private final Collector collector;
@@ -88,7 +88,7 @@ public final class CorporateActions implements RecordDates {
     till = new Till(context, book);
     certainty = new Certainty(context, book, rebuild, notices, till);
     payout = new Payout(context, book, register, notices, till, certainty);
-    funding = new Funding(context, till);
+    incomeCash = new IncomeCash(context, till);
     latePauses = new LatePauses(context, book, register, payout, till);
     sales = new Sales(context, book, rebuild, till);
     collector = new Collector(context, book, rebuild, notices, till, sales, instructions);
@@ -387,7 +387,7 @@ public final class CorporateActions implements RecordDates {
     } else if (context.config().role() == Role.DEPOSITORY) {
       looksAgain |= !sales.handDownPurchases(depository::payerOf);
     }
-    latePauses.follow(funding.setCashAside(due(), mayLackSales));
+    latePauses.follow(incomeCash.setCashAside(due(), mayLackSales));
     dueMillis = Math.min(dueMillis, collects ? collector.run(due()) : Timers.NEVER);
     dueMillis = Math.min(dueMillis, Math.min(payout.run(due()), latePauses.tidy()));
     held.set(0);

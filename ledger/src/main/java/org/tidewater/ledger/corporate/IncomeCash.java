@@ -12,7 +12,7 @@ import org.tidewater.protocol.value.Vouchers;
  * Says which actions the cash in {@code income} can pay. What one paying ledger has given never
  * pays an action that names another. Nothing here depends on how far a pass has got.
  */
-record Funding(Context context, Till till) {
+record IncomeCash(Context context, Till till) {
   /**
    * Marks each action whose cash is all there, the earliest first, and returns those.
    *
