@@ -117,7 +117,7 @@ final class Bookkeeper {
             record.via(),
             above,
             decision,
-            false,
+            /* returned= */ null,
             isFund ? record.scope() : null));
   }
 
