@@ -33,7 +33,6 @@ import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
-import org.tidewater.protocol.value.Vouchers;
 
 /** The standard network with a paying ledger, in which alpha holds 100 shares. */
 abstract class ActionFixture extends RebuildFixture {

@@ -7,11 +7,9 @@ import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
-import org.tidewater.protocol.value.HashLock;
-import org.tidewater.protocol.value.Secret;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,8 +22,10 @@ import org.tidewater.ledger.config.Limits;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Secret;
 
 /**
  * What the depository can tell of the holdings under one custodian, from the vouchers that are sold
@@ -42,8 +42,16 @@ class DividendAmountsTest {
   private final Random random = new Random(1);
 
   @ParameterizedTest
-  @CsvSource({"1, 1, 60, 0", "2, 1, 6, 5", "2, 100, 40, 0", "4, 1, 3, 10", "15, 1, 3, 10", "15, 100, 3, 10"})
-  void theMoreHoldersShareACustodianTheLessItsParentCanTell(int holders, long lot, int mostExact, double leastMedianPercent) {
+  @CsvSource({
+    "1, 1, 60, 0",
+    "2, 1, 6, 5",
+    "2, 100, 40, 0",
+    "4, 1, 3, 10",
+    "15, 1, 3, 10",
+    "15, 100, 3, 10"
+  })
+  void theMoreHoldersShareACustodianTheLessItsParentCanTell(
+      int holders, long lot, int mostExact, double leastMedianPercent) {
     int exact = 0;
     List<Double> errors = new ArrayList<>();
     List<Double> ofLargest = new ArrayList<>();
@@ -54,10 +62,22 @@ class DividendAmountsTest {
       List<SaleLinker.Sale> sales = new ArrayList<>();
       int[] owners = pay(proceeds, sales);
       SaleLinker attack =
-          new SaleLinker(sales, holders, cents -> cents >= LEAST_CENTS / 2 && cents <= MOST_CENTS && cents % (CENTS_A_SHARE * lot) == 0);
-      assertThat(attack.likeliestScore).as("the search has come near its best").isGreaterThan(attack.score(owners) - 12);
+          new SaleLinker(
+              sales,
+              holders,
+              cents ->
+                  cents >= LEAST_CENTS / 2
+                      && cents <= MOST_CENTS
+                      && cents % (CENTS_A_SHARE * lot) == 0);
+      assertThat(attack.likeliestScore)
+          .as("the search has come near its best")
+          .isGreaterThan(attack.score(owners) - 12);
 
-      exact += (int) Arrays.stream(proceeds).filter(cents -> Arrays.binarySearch(attack.likeliest, cents) >= 0).count();
+      exact +=
+          (int)
+              Arrays.stream(proceeds)
+                  .filter(cents -> Arrays.binarySearch(attack.likeliest, cents) >= 0)
+                  .count();
       errors.addAll(errors(proceeds, attack.samples));
       ofLargest.add(errors.getLast());
       blind.addAll(errors(proceeds, guessesFromTheSum(proceeds)));
@@ -65,14 +85,25 @@ class DividendAmountsTest {
     }
     System.out.printf(
         "%d holders in lots of %d: %d of %d exact, median error %.1f%% (%.1f%% for the largest, %.1f%% with no sales seen), sold within %d ms%n",
-        holders, lot, exact, HOLDERS, median(errors), median(ofLargest), median(blind), longestMillis);
+        holders,
+        lot,
+        exact,
+        HOLDERS,
+        median(errors),
+        median(ofLargest),
+        median(blind),
+        longestMillis);
     assertThat(exact).isLessThanOrEqualTo(mostExact);
     assertThat(median(errors)).isGreaterThanOrEqualTo(leastMedianPercent).isLessThan(median(blind));
   }
 
   private long[] draw(int holders, long lot) {
     long step = CENTS_A_SHARE * lot;
-    return random.doubles(holders, 0, 3).mapToLong(power -> (long) (LEAST_CENTS * Math.pow(10, power)) / step * step).sorted().toArray();
+    return random
+        .doubles(holders, 0, 3)
+        .mapToLong(power -> (long) (LEAST_CENTS * Math.pow(10, power)) / step * step)
+        .sorted()
+        .toArray();
   }
 
   /** The depository knows the custodian's sum anyway. */
@@ -103,15 +134,29 @@ class DividendAmountsTest {
     List<String> rows = new ArrayList<>(List.of("custodian M -", "bank - C", "payer M bank"));
     IntStream.range(0, proceeds.length).forEach(one -> rows.add("h" + one + " custodian bank"));
     TestNetwork net = new TestNetwork(Limits.DEFAULT, rows.toArray(String[]::new));
-    net.ledgers.keySet().forEach(name -> net.apply(name, new Command.SealKey(new Secret(random.nextLong(), 1, 2, 3))));
+    net.ledgers
+        .keySet()
+        .forEach(
+            name -> net.apply(name, new Command.SealKey(new Secret(random.nextLong(), 1, 2, 3))));
     long total = Arrays.stream(proceeds).sum();
     net.fund("payer", EURO, total);
     net.apply("payer", new Command.Open(ActionFixture.AGENT));
-    net.submit("payer", new Order.Move(MAIN, ActionFixture.AGENT, new Leg(EURO, new Amount(total))));
-    IntStream.range(0, proceeds.length).forEach(one -> net.fund("h" + one, SHARE, proceeds[one] / CENTS_A_SHARE));
+    net.submit(
+        "payer", new Order.Move(MAIN, ActionFixture.AGENT, new Leg(EURO, new Amount(total))));
+    IntStream.range(0, proceeds.length)
+        .forEach(one -> net.fund("h" + one, SHARE, proceeds[one] / CENTS_A_SHARE));
     long paymentMillis = net.nowMillis + 20_000;
     ActionTerms terms =
-        new ActionTerms(ActionFixture.ID, ActionTerms.Type.DIVIDEND, SHARE, EURO, CENTS_A_SHARE, 1, paymentMillis - 5_000, paymentMillis, 0);
+        new ActionTerms(
+            ActionFixture.ID,
+            ActionTerms.Type.DIVIDEND,
+            SHARE,
+            EURO,
+            CENTS_A_SHARE,
+            1,
+            paymentMillis - 5_000,
+            paymentMillis,
+            0);
     net.apply("M", new CorporateAction.Announce(terms, new LedgerName("payer")));
     net.pass(19_000);
     net.apply("M", new CorporateAction.Pay(terms.id(), total));
@@ -123,13 +168,16 @@ class DividendAmountsTest {
           if (hop.message() instanceof Message.Present sale && hop.to().equals("custodian")) {
             sellers.put(sale.hash(), Integer.valueOf(hop.from().substring(1)));
           } else if (hop.message() instanceof Message.Present sale && hop.to().equals("M")) {
-            sales.add(new SaleLinker.Sale(net.nowMillis - paymentMillis - 1_000, sale.leg().amount().units()));
+            sales.add(
+                new SaleLinker.Sale(
+                    net.nowMillis - paymentMillis - 1_000, sale.leg().amount().units()));
             owners.add(sellers.get(sale.hash()));
           }
           return hop.message();
         };
     net.pass(40_000);
-    IntStream.range(0, proceeds.length).forEach(one -> assertThat(net.balance("h" + one, EURO)).isEqualTo(proceeds[one]));
+    IntStream.range(0, proceeds.length)
+        .forEach(one -> assertThat(net.balance("h" + one, EURO)).isEqualTo(proceeds[one]));
     return owners.build().toArray();
   }
 }

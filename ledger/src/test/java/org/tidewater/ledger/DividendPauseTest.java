@@ -2,12 +2,9 @@ package org.tidewater.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
-import static org.tidewater.ledger.TestNetwork.MAIN;
-import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.tidewater.ledger.command.Status;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +16,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PausePolicy;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
+import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.view.ActionView;
 import org.tidewater.protocol.value.Scope;
@@ -49,7 +47,14 @@ class DividendPauseTest {
 
     Handle owe(long cents, long deadlineMillis) {
       Order.Settle receipt =
-          new Order.Settle(Side.RECEIVE, null, TestNetwork.split(EURO, cents), net.in(deadlineMillis), Scope.NETWORK, 0, null);
+          new Order.Settle(
+              Side.RECEIVE,
+              null,
+              TestNetwork.split(EURO, cents),
+              net.in(deadlineMillis),
+              Scope.NETWORK,
+              0,
+              null);
       Handle receiver = net.instruct("beta", receipt);
       net.run();
       return net.buy("alpha", receiver);
@@ -63,7 +68,8 @@ class DividendPauseTest {
 
   @ParameterizedTest
   @CsvSource({"FULL, 600, 1200, 3600", "FULL, 20, 280, 540", "MINUTE, 600, 20, 60"})
-  void itsPauseEndsAtTheSameMomentHoweverLongThePassTook(PausePolicy policy, long deadlineMinutes, long leastSeconds, long mostSeconds) {
+  void itsPauseEndsAtTheSameMomentHoweverLongThePassTook(
+      PausePolicy policy, long deadlineMinutes, long leastSeconds, long mostSeconds) {
     Story small = new Story(0);
     Story large = new Story(9_000);
     List<Long> ends = new ArrayList<>();
@@ -76,7 +82,8 @@ class DividendPauseTest {
 
     assertThat(large.paidMillis.get()).isGreaterThan(small.paidMillis.get());
     assertThat(ends.getLast()).isEqualTo(ends.getFirst());
-    assertThat(ends.getFirst() - small.paidMillis.get()).isBetween(leastSeconds * 1_000, mostSeconds * 1_000);
+    assertThat(ends.getFirst() - small.paidMillis.get())
+        .isBetween(leastSeconds * 1_000, mostSeconds * 1_000);
   }
 
   @Test

@@ -120,7 +120,8 @@ class DividendPrivacyTest {
     story.outside();
 
     assertThat(story.presented()).allMatch(units -> units.toString().matches("[125]0*"));
-    assertThat(story.presented().stream().mapToLong(Long::longValue).sum()).isEqualTo(2 * 8_679_008L);
+    assertThat(story.presented().stream().mapToLong(Long::longValue).sum())
+        .isEqualTo(2 * 8_679_008L);
     List<Long> first = story.presented().subList(0, 6);
     List<Long> sorted = first.stream().sorted().toList();
     assertThat(first).isNotEqualTo(sorted).isNotEqualTo(sorted.reversed());

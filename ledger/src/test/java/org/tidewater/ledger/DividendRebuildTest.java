@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Clearing;
@@ -243,8 +242,7 @@ class DividendRebuildTest extends ActionFixture {
     Leg leg = new Leg(voucher(), new Amount(300));
     Settlement paid = new Settlement(attempt, secret, Kind.TRANSFER, Direction.OUT, leg);
     lies.put(from, _ -> List.of(new Testimony.Posted(1_000, paid, Via.NONE, Seal.NONE)));
-    lies.put(
-        to, _ -> List.of(new Testimony.Posted(1_000, paid.opposite(), Via.NONE, Seal.NONE)));
+    lies.put(to, _ -> List.of(new Testimony.Posted(1_000, paid.opposite(), Via.NONE, Seal.NONE)));
     rebuild("M");
   }
 

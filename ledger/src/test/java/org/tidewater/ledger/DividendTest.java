@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
@@ -213,8 +212,16 @@ class DividendTest extends ActionFixture {
     net.apply("alpha", new Command.Restrict(null, false, Revision.ANY, true));
     net.tamper =
         hop ->
-            hop.to().equals("alpha") && hop.message() instanceof Message.Settled one && one.tree() == Tree.SECURITIES
-                ? new Message.Settled(one.tree(), one.attempt(), one.direction(), one.secret(), new Amount(one.balance().units() + 1), one.seal())
+            hop.to().equals("alpha")
+                    && hop.message() instanceof Message.Settled one
+                    && one.tree() == Tree.SECURITIES
+                ? new Message.Settled(
+                    one.tree(),
+                    one.attempt(),
+                    one.direction(),
+                    one.secret(),
+                    new Amount(one.balance().units() + 1),
+                    one.seal())
                 : hop.message();
     net.pass(30_000);
 

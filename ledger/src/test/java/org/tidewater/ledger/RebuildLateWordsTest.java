@@ -81,8 +81,9 @@ class RebuildLateWordsTest extends RebuildFixture {
 
     net.release();
 
-
-    assertThat(net.hops).extracting(Object::toString).containsSubsequence("M>C Decided", "C>M Hold");
+    assertThat(net.hops)
+        .extracting(Object::toString)
+        .containsSubsequence("M>C Decided", "C>M Hold");
     assertThat(net.ledgers.get("M").rebuild().held()).isEmpty();
   }
 

@@ -30,8 +30,8 @@ public interface RecordDates {
   }
 
   /**
-   * Rule 12: whether the parent's link was restarted, and it has yet to repeat some proceeds in this
-   * voucher. Until then either end may lack them. A repeat that differed has its own alarm.
+   * Rule 12: whether the parent's link was restarted, and it has yet to repeat some proceeds in
+   * this voucher. Until then either end may lack them. A repeat that differed has its own alarm.
    */
   default boolean mayDiffer(Asset voucher) {
     return false;
@@ -46,7 +46,8 @@ public interface RecordDates {
    * When the cash came of the latest payout that may have credited this account since that time. It
    * is 0 unless such credits come to more than the account has to spare.
    */
-  default long payoutThatFunded(AccountPath account, Asset asset, long sinceMillis, long spareUnits) {
+  default long payoutThatFunded(
+      AccountPath account, Asset asset, long sinceMillis, long spareUnits) {
     return 0;
   }
 

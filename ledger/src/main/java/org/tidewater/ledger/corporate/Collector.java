@@ -1,12 +1,12 @@
 package org.tidewater.ledger.corporate;
 
-import java.util.TreeSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.command.Command;
@@ -84,7 +84,8 @@ final class Collector {
   /** Follows a posting of vouchers to {@code income}, after {@link Sales#posted}. */
   void posted(Asset voucher, long amount) {
     long gapMillis = Pieces.gapMillis(sales.draw("gap", voucher));
-    sellsFromMillis.put(voucher, context.nowMillis() + gapMillis + (amount > 0 ? GATHER_MILLIS : 0));
+    sellsFromMillis.put(
+        voucher, context.nowMillis() + gapMillis + (amount > 0 ? GATHER_MILLIS : 0));
   }
 
   /** Asks for the cash that these actions need. Returns when it is next to be called. */
@@ -270,7 +271,9 @@ final class Collector {
   }
 
   void write(ByteWriter out) {
-    out.writeList(sellsFromMillis.entrySet(), (one, _) -> one.getKey().write(out.writeLong(one.getValue())))
+    out.writeList(
+            sellsFromMillis.entrySet(),
+            (one, _) -> one.getKey().write(out.writeLong(one.getValue())))
         .writeList(
             started.entrySet(), (one, _) -> out.writeString(one.getKey()).writeLong(one.getValue()))
         .writeList(

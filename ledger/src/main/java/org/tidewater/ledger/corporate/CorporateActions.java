@@ -223,7 +223,9 @@ public final class CorporateActions implements RecordDates {
         && book.omnibusOf(sender.neighbour()).balance(ticket.leg().asset())
             >= ticket.leg().amount().units()) {
       Link next =
-          context.config().role().isRoot() ? depository.payerOf(ticket.leg().asset()) : notices.parent();
+          context.config().role().isRoot()
+              ? depository.payerOf(ticket.leg().asset())
+              : notices.parent();
       if (next != null && notices.carries(next) && !next.isCongested(context.limits())) {
         next.send(ticket);
       }
@@ -348,7 +350,8 @@ public final class CorporateActions implements RecordDates {
   }
 
   @Override
-  public long payoutThatFunded(AccountPath account, Asset asset, long sinceMillis, long spareUnits) {
+  public long payoutThatFunded(
+      AccountPath account, Asset asset, long sinceMillis, long spareUnits) {
     return latePauses.payoutThatFunded(account, asset, sinceMillis, spareUnits);
   }
 
@@ -383,7 +386,8 @@ public final class CorporateActions implements RecordDates {
     if (collects) {
       mayLackSales = !sales.placeStrays(register.open());
       looksAgain |= !fundPayments.placeStrays(register.open()) || mayLackSales;
-      mayLackSales |= register.open().stream().anyMatch(one -> one.isRedone && !payout.hasProceeds(one));
+      mayLackSales |=
+          register.open().stream().anyMatch(one -> one.isRedone && !payout.hasProceeds(one));
     } else if (context.config().role() == Role.DEPOSITORY) {
       looksAgain |= !sales.handDownPurchases(depository::payerOf);
     }
@@ -446,14 +450,15 @@ public final class CorporateActions implements RecordDates {
       return false;
     }
     LedgerName child = account != null && account.isOmnibus() ? account.child() : null;
-    return (child != null && context.aftermath().withholds(child, assets)) || register.open().stream()
-        .anyMatch(one ->
-            one.isRedone
-                && assets.test(one.voucher())
-                && (child != null
-                    ? context.config().role() != Role.INSTITUTION && !one.hasPaid(child)
-                    : !payout.hasProceeds(one)
-                        && (account == null || account.contains(till.incomePath()))));
+    return (child != null && context.aftermath().withholds(child, assets))
+        || register.open().stream()
+            .anyMatch(one ->
+                one.isRedone
+                    && assets.test(one.voucher())
+                    && (child != null
+                        ? context.config().role() != Role.INSTITUTION && !one.hasPaid(child)
+                        : !payout.hasProceeds(one)
+                            && (account == null || account.contains(till.incomePath()))));
   }
 
   /** It follows from this state, so clearing alarms does not end it. */

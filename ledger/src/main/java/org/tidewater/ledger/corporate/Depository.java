@@ -114,7 +114,8 @@ final class Depository {
   private int seriesOf(int payer, Asset currency) {
     ByteWriter subject = new ByteWriter().writeString("series").writeInt(payer);
     currency.write(subject);
-    int series = Math.floorMod(context.seals().derive(subject, context.hasher()).word0(), Vouchers.SERIES);
+    int series =
+        Math.floorMod(context.seals().derive(subject, context.hasher()).word0(), Vouchers.SERIES);
     while (payers.getOrDefault(Vouchers.of(currency, series), payer) != payer) {
       series = (series + 1) % Vouchers.SERIES;
     }
@@ -128,7 +129,10 @@ final class Depository {
   /** Books that have lost the action take it back by this seal, and the paying ledger with it. */
   private Message.Notice sealed(ActionTerms terms, ActionStage stage, int series, int payer) {
     return new Message.Notice(
-        terms, stage, series, context.seals().seal(subjectOf(terms, stage, series), payer, context.hasher()));
+        terms,
+        stage,
+        series,
+        context.seals().seal(subjectOf(terms, stage, series), payer, context.hasher()));
   }
 
   boolean isOwn(Message.Notice notice) {
@@ -138,7 +142,10 @@ final class Depository {
   private OptionalInt payerIn(Message.Notice notice) {
     return context
         .seals()
-        .open(notice.seal(), subjectOf(notice.terms(), notice.stage(), notice.series()), new Hasher());
+        .open(
+            notice.seal(),
+            subjectOf(notice.terms(), notice.stage(), notice.series()),
+            new Hasher());
   }
 
   private static ByteWriter subjectOf(ActionTerms terms, ActionStage stage, int series) {

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.corporate;
 
-import org.tidewater.protocol.value.Asset;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -24,6 +23,7 @@ import org.tidewater.protocol.message.MessageCodec;
 import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionStage;
 import org.tidewater.protocol.value.ActionTerms;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.wire.ByteReader;
@@ -181,7 +181,8 @@ final class Distribution {
 
   private void writeProgress(ByteWriter out) {
     MessageCodec.write(notice, out);
-    out.writeLong(toldPosition).writeLong(toldAtRestarts)
+    out.writeLong(toldPosition)
+        .writeLong(toldAtRestarts)
         .writeNullable(secret, Secret::write)
         .writeBoolean(isApproved)
         .writeLong(fundedMillis)

@@ -29,7 +29,8 @@ record IncomeCash(Context context, Till till) {
         owed.merge(one.voucher(), till.left(one), Collector::sum);
       }
     }
-    List<Distribution> waiting = due.stream().filter(one -> !one.isFunded() && one.secret == null).toList();
+    List<Distribution> waiting =
+        due.stream().filter(one -> !one.isFunded() && one.secret == null).toList();
     for (Distribution one : waiting) {
       long left = till.left(one);
       long cash = spare.getOrDefault(one.terms().currency(), 0L);
@@ -49,7 +50,9 @@ record IncomeCash(Context context, Till till) {
   /** A voucher that is locked counts as sold, since the cash of a sale may come first. */
   private long raisedByOthers(Distribution one, Map<Asset, Long> owed) {
     return owed.entrySet().stream()
-        .filter(other -> !other.getKey().equals(one.voucher()) && one.terms().currency().equals(Vouchers.currencyOf(other.getKey())))
+        .filter(other ->
+            !other.getKey().equals(one.voucher())
+                && one.terms().currency().equals(Vouchers.currencyOf(other.getKey())))
         .mapToLong(other -> Math.max(0, other.getValue() - till.income().available(other.getKey())))
         .reduce(0, Collector::sum);
   }

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.corporate;
 
-import org.tidewater.ledger.table.Timers;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -8,6 +7,7 @@ import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.RecordDates;
+import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.wire.ByteReader;

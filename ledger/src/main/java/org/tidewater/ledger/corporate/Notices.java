@@ -14,7 +14,6 @@ import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
-import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageCodec;
 import org.tidewater.protocol.value.ActionId;
@@ -98,7 +97,10 @@ final class Notices {
 
   /** A depository that has lost an announcement may give its id to another. */
   private boolean isNews(Message.Notice notice, Distribution known) {
-    boolean isPaidByAnother = known.stage() == ActionStage.DUE && notice.stage() == ActionStage.DUE && notice.series() != known.notice.series();
+    boolean isPaidByAnother =
+        known.stage() == ActionStage.DUE
+            && notice.stage() == ActionStage.DUE
+            && notice.series() != known.notice.series();
     if (known.terms().equals(notice.terms()) && !isPaidByAnother) {
       return notice.stage().isAfter(known.stage());
     }

@@ -1,11 +1,10 @@
 package org.tidewater.ledger.corporate;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
@@ -20,7 +19,6 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.ActionStage;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.protocol.value.Vouchers;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 

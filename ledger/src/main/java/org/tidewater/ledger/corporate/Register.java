@@ -1,24 +1,24 @@
 package org.tidewater.ledger.corporate;
 
-import org.tidewater.ledger.context.RecordDates;
-import org.tidewater.ledger.view.Alarm;
-import java.util.TreeSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Accounts;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.RecordDates;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Timers;
+import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionStage;
@@ -246,9 +246,13 @@ final class Register {
 
   /** See {@link RecordDates#mayDiffer}. */
   boolean mayDiffer(Asset voucher, long restarts) {
-    return restarts > 0 && (disputed.contains(voucher)
-        || all.values().stream()
-            .anyMatch(one -> one.stage() == ActionStage.DUE && one.toldAtRestarts != restarts && one.voucher().equals(voucher)));
+    return restarts > 0
+        && (disputed.contains(voucher)
+            || all.values().stream()
+                .anyMatch(one ->
+                    one.stage() == ActionStage.DUE
+                        && one.toldAtRestarts != restarts
+                        && one.voucher().equals(voucher)));
   }
 
   long heapBytes() {
@@ -258,7 +262,8 @@ final class Register {
   Frozen freeze() {
     Frozen times =
         Frozen.copyOf(out ->
-            out.writeLongs(latestCutoffMillis, latestMoveMillis, forgottenMillis, tidyMillis).writeList(disputed, Asset::write));
+            out.writeLongs(latestCutoffMillis, latestMoveMillis, forgottenMillis, tidyMillis)
+                .writeList(disputed, Asset::write));
     Accounts names = all.isEmpty() ? null : book.frozenAccounts();
     List<Frozen> each =
         all.values().stream().map(one -> one.freeze(requireNonNull(names))).toList();

@@ -137,10 +137,7 @@ final class Sales {
   /** Books the trades in vouchers that are in suspense. False while a leg is sought or unfunded. */
   boolean placeStrays(List<Distribution> open) {
     if (rebuild.suspense().wasEverUsed()) {
-      open.stream()
-          .map(Distribution::voucher)
-          .distinct()
-          .forEach(this::recogniseNext);
+      open.stream().map(Distribution::voucher).distinct().forEach(this::recogniseNext);
     }
     for (Stray stray : List.copyOf(strays)) {
       HashLock hash = stray.hash();

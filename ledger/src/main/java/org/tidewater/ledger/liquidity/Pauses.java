@@ -1,6 +1,5 @@
 package org.tidewater.ledger.liquidity;
 
-import org.tidewater.ledger.context.RecordDates;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.Desks;
 import org.tidewater.ledger.book.Book;
@@ -8,6 +7,7 @@ import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.PausePolicy;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.RecordDates;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.Leg;
@@ -86,7 +86,8 @@ public final class Pauses {
    *
    * @param payoutMillis when the cash came of the payout that has funded it, or 0
    */
-  long endMillis(Claimant one, ResolvedLeg stake, boolean resumes, long chainMillis, long payoutMillis) {
+  long endMillis(
+      Claimant one, ResolvedLeg stake, boolean resumes, long chainMillis, long payoutMillis) {
     long nowMillis = context.nowMillis();
     long mostMillis = policies.of(stake).mostMillis();
     long earlierMillis = resumes ? one.pauseEndMillis() : 0;
@@ -96,10 +97,15 @@ public final class Pauses {
     }
     Leg leg = one.leg();
     if (mostMillis == 0
-        || (payoutMillis == 0 && !context.recentCredits().couldPointToACredit(leg) && !isNewsToAnybody(one, stake))) {
+        || (payoutMillis == 0
+            && !context.recentCredits().couldPointToACredit(leg)
+            && !isNewsToAnybody(one, stake))) {
       return nowMillis;
     }
-    long waitMillis = payoutMillis == 0 || chainMillis != Timers.NEVER ? 0 : waitForPass(one, payoutMillis, mostMillis);
+    long waitMillis =
+        payoutMillis == 0 || chainMillis != Timers.NEVER
+            ? 0
+            : waitForPass(one, payoutMillis, mostMillis);
     long startMillis = Math.max(nowMillis, payoutMillis + waitMillis);
     long gapMillis = context.recentCredits().gapMillis(leg, startMillis);
     long spareMillis = spareMillis(one) - (startMillis - nowMillis);
@@ -115,7 +121,8 @@ public final class Pauses {
     long spareMillis = spareMillis(one);
     long spareThenMillis = spareMillis == 0 ? 0 : spareMillis + context.nowMillis() - payoutMillis;
     // A shorter policy shortens it in proportion.
-    return Math.min(RecordDates.PASS_MILLIS * mostMillis / MOST_MILLIS, spareThenMillis / MOST_PARTS);
+    return Math.min(
+        RecordDates.PASS_MILLIS * mostMillis / MOST_MILLIS, spareThenMillis / MOST_PARTS);
   }
 
   /**

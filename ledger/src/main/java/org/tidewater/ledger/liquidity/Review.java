@@ -1,7 +1,5 @@
 package org.tidewater.ledger.liquidity;
 
-import org.tidewater.ledger.context.RecordDates;
-import org.tidewater.ledger.book.Account;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.NavigableMap;
@@ -10,9 +8,11 @@ import java.util.SequencedSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.access.Desks;
+import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.RecordDates;
 import org.tidewater.ledger.context.TidyingPace;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Timers;
@@ -153,7 +153,11 @@ final class Review {
     // Only one that a control has just sent back to the line has had the same funds before.
     one.setPauseEnd(
         pauses.endMillis(
-            one, stake, one.joinedMillis() == nowMillis, mostMillisBeforeProceeds(one), payoutThatFunded(one, stake)));
+            one,
+            stake,
+            one.joinedMillis() == nowMillis,
+            mostMillisBeforeProceeds(one),
+            payoutThatFunded(one, stake)));
     if (one.pauseEndMillis() > nowMillis) {
       lines.change(one, stake, Claim.PAUSED);
       watchIfBlock(one, stake);
@@ -171,9 +175,15 @@ final class Review {
     for (int share = 0; payouts.hasPaidLately() && share < stake.shares(); share++) {
       Account account = stake.account(share);
       Line line = lines.find(stake, share);
-      long claimed = line == null ? 0 : Entry.plus(line.reservedAbove(one.priority()), line.reservedAt(one.priority()));
+      long claimed =
+          line == null
+              ? 0
+              : Entry.plus(line.reservedAbove(one.priority()), line.reservedAt(one.priority()));
       long spare = Math.max(0, account.available(stake.asset()) - claimed) - stake.units(share);
-      cashMillis = Math.max(cashMillis, payouts.payoutThatFunded(account.path(), stake.asset(), one.joinedMillis(), spare));
+      cashMillis =
+          Math.max(
+              cashMillis,
+              payouts.payoutThatFunded(account.path(), stake.asset(), one.joinedMillis(), spare));
     }
     return cashMillis;
   }

@@ -1,15 +1,15 @@
 package org.tidewater.ledger.rebuild;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -266,7 +266,9 @@ final class Restatement {
         child.link.send(new Message.Locked(asset.tree(), due.attempt()));
       }
       long balance =
-          omnibus.balance(asset) + context.aftermath().withheld(child.name(), asset) + changes.merge(asset, settlement.signedUnits(), Long::sum);
+          omnibus.balance(asset)
+              + context.aftermath().withheld(child.name(), asset)
+              + changes.merge(asset, settlement.signedUnits(), Long::sum);
       due.shownPosition = child.link.sent() + 1;
       Seal seal =
           context.config().role().isHub() || due.holder != code
@@ -308,7 +310,10 @@ final class Restatement {
     }
     sortByLinks(left);
     Set<Settlement> unposted = new LinkedHashSet<>();
-    left.stream().map(due -> due.settlement).filter(leg -> leg.isDebit() && suspense.mayBeUnfunded(leg)).forEach(unposted::add);
+    left.stream()
+        .map(due -> due.settlement)
+        .filter(leg -> leg.isDebit() && suspense.mayBeUnfunded(leg))
+        .forEach(unposted::add);
     // Where the order is lost, a debit may have to wait a round for its credit.
     for (boolean moved = true; moved; ) {
       moved = false;
@@ -316,7 +321,9 @@ final class Restatement {
       left = new ArrayList<>();
       for (Due due : round) {
         Settlement leg = due.settlement;
-        boolean awaitsItsDebit = suspense.mayBeUnfunded(leg) && (unposted.contains(leg.opposite()) || suspense.awaitsItsDebit(leg));
+        boolean awaitsItsDebit =
+            suspense.mayBeUnfunded(leg)
+                && (unposted.contains(leg.opposite()) || suspense.awaitsItsDebit(leg));
         if (!awaitsItsDebit && tryToPost(due)) {
           unposted.remove(leg);
           moved = true;

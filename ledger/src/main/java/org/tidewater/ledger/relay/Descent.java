@@ -1,7 +1,5 @@
 package org.tidewater.ledger.relay;
 
-import static java.util.Objects.requireNonNull;
-
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
@@ -140,7 +138,8 @@ public final class Descent {
         posting.seal(),
         HolderCode.ABOVE,
         null);
-    if (posting.balance() != total - context.aftermath().unbooked(asset) && !(Vouchers.isOne(asset) && context.recordDates().mayDiffer(asset))) {
+    if (posting.balance() != total - context.aftermath().unbooked(asset)
+        && !(Vouchers.isOne(asset) && context.recordDates().mayDiffer(asset))) {
       context.raise(Alarm.OMNIBUS_MISMATCH);
     }
   }

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.suspense;
 
-import org.tidewater.protocol.value.Vouchers;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -44,6 +43,7 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Seal;
+import org.tidewater.protocol.value.Vouchers;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -167,7 +167,8 @@ public final class Suspense {
   public boolean awaitsItsDebit(Settlement credit) {
     return !credit.isDebit()
         && mayBeUnfunded(credit)
-        && under(credit.attempt().hash()).stream().anyMatch(one -> one.settlement().equals(credit.opposite()));
+        && under(credit.attempt().hash()).stream()
+            .anyMatch(one -> one.settlement().equals(credit.opposite()));
   }
 
   private boolean isHeldBack(SuspenseEntry entry) {

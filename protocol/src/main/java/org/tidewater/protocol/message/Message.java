@@ -1,6 +1,5 @@
 package org.tidewater.protocol.message;
 
-import org.tidewater.protocol.value.Vouchers;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.ActionId;
@@ -28,6 +27,7 @@ import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.value.Via;
+import org.tidewater.protocol.value.Vouchers;
 
 /** A message on a link. Messages of one type have one size, and none can name an account. */
 public sealed interface Message {

@@ -40,6 +40,8 @@ public final class Vouchers {
   public static @Nullable Asset currencyOf(Asset asset) {
     String code = isOne(asset) ? asset.code().substring(5, 8) : "";
     int series = (int) (asset.stem() % SERIES);
-    return code.matches("[A-Z]{3}") && of(Asset.of(code), series).equals(asset) ? Asset.of(code) : null;
+    return code.matches("[A-Z]{3}") && of(Asset.of(code), series).equals(asset)
+        ? Asset.of(code)
+        : null;
   }
 }

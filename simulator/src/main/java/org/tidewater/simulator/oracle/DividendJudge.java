@@ -1,18 +1,19 @@
 package org.tidewater.simulator.oracle;
 
-import org.tidewater.ledger.corporate.ActionReader;
-import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.corporate.ActionReader;
 import org.tidewater.ledger.view.ActionView;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
@@ -75,7 +76,8 @@ public final class DividendJudge {
    * @param named each action's paying ledger
    * @param funding what each agent had
    */
-  public void judge(List<ActionTerms> paid, List<Paper> papers, Map<ActionId, LedgerName> named, long funding) {
+  public void judge(
+      List<ActionTerms> paid, List<Paper> papers, Map<ActionId, LedgerName> named, long funding) {
     Topology topology = cluster.topology();
     ActionReader announced = cluster.books(topology.root(Tree.SECURITIES)).corporateActions();
     Set<Asset> vouchers = new TreeSet<>();
@@ -101,7 +103,10 @@ public final class DividendJudge {
             "%s has %s and %s, where the replay gives %s".formatted(ledger, own, other, expected));
       }
       for (ActionTerms terms : paysCash && !config.isFund() ? paid : List.<ActionTerms>of()) {
-        long position = positions(ledger, terms, papers).getFirst().values().stream().mapToLong(Long::longValue).sum();
+        long position =
+            positions(ledger, terms, papers).getFirst().values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
         owed.merge(requireNonNull(named.get(terms.id())), earned(terms, position), Long::sum);
       }
     }
@@ -149,7 +154,9 @@ public final class DividendJudge {
 
   private Map<AccountPath, Long> ownBalances(LedgerName ledger, Set<Asset> assets) {
     Map<AccountPath, Long> sums = new TreeMap<>();
-    assets.forEach(asset -> ownBalances(ledger, asset).forEach((account, units) -> sums.merge(account, units, Long::sum)));
+    assets.forEach(asset ->
+        ownBalances(ledger, asset)
+            .forEach((account, units) -> sums.merge(account, units, Long::sum)));
     return sums;
   }
 

@@ -1,6 +1,5 @@
 package org.tidewater.simulator.oracle;
 
-import org.tidewater.ledger.corporate.ActionReader;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -12,6 +11,7 @@ import org.tidewater.ledger.audit.Heading;
 import org.tidewater.ledger.audit.ParentStatement;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.corporate.ActionReader;
 import org.tidewater.ledger.posting.StatementQuery;
 import org.tidewater.ledger.posting.StatementReader;
 import org.tidewater.ledger.view.BalanceQuery;

@@ -20,7 +20,6 @@ import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Tree;
-import org.tidewater.protocol.value.Vouchers;
 import org.tidewater.simulator.world.Violation.Promise;
 
 /** Each omnibus balance at each link position, worked out from the link's messages alone. */

@@ -51,7 +51,9 @@ final class RandomNetworks {
     shapes.drawTrees();
     for (LedgerName payer : Registrars.PAYERS) {
       shapes.sketch.institution(
-          payer.value(), TopologyBuilder.DEPOSITORY, shapes.parent(shapes.banks, Ladder.MAX_ROUTE - 1));
+          payer.value(),
+          TopologyBuilder.DEPOSITORY,
+          shapes.parent(shapes.banks, Ladder.MAX_ROUTE - 1));
     }
     return Layout.of(shapes.sketch).with(shapes.tuning());
   }

@@ -45,7 +45,8 @@ import org.tidewater.simulator.world.Violation.Promise;
  * says.
  */
 final class Registrars {
-  static final List<LedgerName> PAYERS = List.of(new LedgerName("paying-ledger"), new LedgerName("other-payer"));
+  static final List<LedgerName> PAYERS =
+      List.of(new LedgerName("paying-ledger"), new LedgerName("other-payer"));
 
   private static final long FUNDING = 1_000_000_000_000L;
   private static final int MISTYPED_PERCENT = 50;
