@@ -117,6 +117,6 @@ final class SaleLinker {
       score += rest % 5 == 4 ? Math.log(2) : 0;
     }
     score += IMPOSSIBLE * Math.max(0, count - fewest) + (isPossible.test(sum) ? 0 : IMPOSSIBLE);
-    return score - Math.log(Math.max(sum, DividendAmountsTest.LEAST_CENTS));
+    return score - Math.log((double) Math.max(sum, DividendAmountsTest.LEAST_CENTS));
   }
 }

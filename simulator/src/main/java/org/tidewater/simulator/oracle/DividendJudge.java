@@ -72,6 +72,8 @@ public final class DividendJudge {
   }
 
   /**
+   * Once every payout has ended.
+   *
    * @param paid the actions that were not withdrawn
    * @param named each action's paying ledger
    * @param funding what each agent had
