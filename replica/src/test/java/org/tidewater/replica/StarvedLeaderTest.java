@@ -53,6 +53,7 @@ class StarvedLeaderTest {
   @ValueSource(ints = {50, 200, 450})
   void withOneSiteLostItHandsOverToTheDistantOneHoweverLongItsTurnsAre(int turnMillis) {
     begin(1);
+    far.grantedPercent = 25;
     loseNorth();
 
     starve(south, 8, turnMillis);

@@ -59,12 +59,15 @@ final class Starvation {
     long denied = now.deniedMicros() - last.deniedMicros();
     long wanted = ran + denied;
     last = now;
-    double kept = Math.max(0, 1 - passedMillis / MEMORY_MILLIS);
+    boolean starved =
+        100 * wanted >= RESTLESS_PERCENT * passedMillis * 1_000
+            && 100 * ran <= MOST_GRANTED_PERCENT * wanted;
+    // The good times before a spell of starvation say nothing of it.
+    double kept = starved && lostMillis == 0 ? 0 : Math.max(0, 1 - passedMillis / MEMORY_MILLIS);
     ranMicros = kept * ranMicros + (double) ran;
     wantedMicros = kept * wantedMicros + (double) wanted;
     worstPercent = Math.min(100, worstPercent + (double) passedMillis / FORGETS_MILLIS);
-    if (100 * wanted >= RESTLESS_PERCENT * passedMillis * 1_000
-        && 100 * ran <= MOST_GRANTED_PERCENT * wanted) {
+    if (starved) {
       lostMillis = Math.min(lostMillis + denied / 1_000, MOST_LOST_MILLIS);
       worstPercent = Math.min(worstPercent, 100 * ranMicros / wantedMicros);
     } else {

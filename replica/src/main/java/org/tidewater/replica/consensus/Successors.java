@@ -60,7 +60,7 @@ final class Successors {
   /** An attempt that fails stops the log for a good part of this. */
   private static final int STARVED_RETRY_MILLIS = 4_000;
 
-  /** Its successor's loop must be granted half as much again, and this many points more. */
+  /** Its successor's loop must be granted about this many points more, and 1.5 to 2.5 times as much. */
   private static final int GRANTED_GAIN_PERCENT = 20;
 
   /** A follower whose loop is granted less than this would soon be starved as a leader. */
@@ -314,7 +314,7 @@ final class Successors {
     boolean mayGoFar =
         lostMillis >= 2 * bearableMillis || !hasListedFollower(nowMillis - LOOK_MILLIS);
     int own = grantedPercent();
-    int leastPercent = own + Math.max(own / 2, GRANTED_GAIN_PERCENT);
+    int leastPercent = own + 1 + Math.clamp(GRANTED_GAIN_PERCENT, own / 2, 3 * own / 2);
     return best(
         withQuickDisks(nowMillis)
             .filter(each -> mayGoFar || isListed(each.replica))
