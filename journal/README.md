@@ -56,6 +56,7 @@ To begin, read [who decides a trade](who-decides-a-trade.md), [the keeper](keepe
 |---|---|
 | [What leaves an institution](what-leaves-an-institution.md) | Which fields leave an institution, and can they depend on its split? |
 | [The timing leak](timing-leak.md) | How long must a funded trade pause, so that it does not point to its credit? |
+| [Blurred proceeds](blurred-proceeds.md) | How can holders get exact dividends, while the roots that carry the cash learn no holding? |
 | [Pauses and desks](pauses-and-desks.md) | Which credentials must make a trade pause when the whole ledger was short? |
 | [Pauses and turnover](pauses-and-turnover.md) | Why did a backlog, a dealer and tight cash settle late or not at all? |
 | [Desks on one ledger](desks.md) | Where is a credential checked, and what does a desk learn from a ticket that another has used? |
