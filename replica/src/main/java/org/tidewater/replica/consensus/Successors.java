@@ -60,7 +60,9 @@ final class Successors {
   /** An attempt that fails stops the log for a good part of this. */
   private static final int STARVED_RETRY_MILLIS = 4_000;
 
-  /** Its successor's loop must be granted about this many points more, and 1.5 to 2.5 times as much. */
+  /**
+   * Its successor's loop must be granted about this many points more, and 1.5 to 2.5 times as much.
+   */
   private static final int GRANTED_GAIN_PERCENT = 20;
 
   /** A follower whose loop is granted less than this would soon be starved as a leader. */
