@@ -6,15 +6,19 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Accounts;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.RecordDates;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Timers;
+import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionStage;
@@ -55,6 +59,9 @@ final class Register {
 
   /** An action that is unknown, with a record time no later, has been paid and forgotten. */
   private long forgottenMillis;
+
+  /** The vouchers of which the parent, after a loss, has given another amount than it first did. */
+  private final Set<Asset> disputed = new TreeSet<>();
 
   private long tidyMillis = Timers.NEVER;
 
@@ -231,6 +238,23 @@ final class Register {
         : context.nowMillis() >= one.terms().recordMillis() || one.stage() != ActionStage.ANNOUNCED;
   }
 
+  /** After a loss, the parent has said something else of proceeds that it had credited. */
+  void dispute(Asset... vouchers) {
+    disputed.addAll(List.of(vouchers));
+    context.raise(Alarm.PROCEEDS_DIFFER);
+  }
+
+  /** See {@link RecordDates#mayDiffer}. */
+  boolean mayDiffer(Asset voucher, long restarts) {
+    return restarts > 0
+        && (disputed.contains(voucher)
+            || all.values().stream()
+                .anyMatch(one ->
+                    one.stage() == ActionStage.DUE
+                        && one.toldAtRestarts != restarts
+                        && one.voucher().equals(voucher)));
+  }
+
   long heapBytes() {
     return heapBytes;
   }
@@ -238,7 +262,8 @@ final class Register {
   Frozen freeze() {
     Frozen times =
         Frozen.copyOf(out ->
-            out.writeLongs(latestCutoffMillis, latestMoveMillis, forgottenMillis, tidyMillis));
+            out.writeLongs(latestCutoffMillis, latestMoveMillis, forgottenMillis, tidyMillis)
+                .writeList(disputed, Asset::write));
     Accounts names = all.isEmpty() ? null : book.frozenAccounts();
     List<Frozen> each =
         all.values().stream().map(one -> one.freeze(requireNonNull(names))).toList();
@@ -250,6 +275,7 @@ final class Register {
     latestMoveMillis = in.readLong();
     forgottenMillis = in.readLong();
     tidyMillis = in.readLong();
+    disputed.addAll(in.readList(Asset::read));
     in.readList(_ -> Distribution.read(in, book, context.salt())).forEach(this::add);
   }
 }
