@@ -6,8 +6,8 @@ import java.security.SecureRandom;
 import java.util.random.RandomGenerator;
 
 /**
- * Secure random bytes for one loop, each given out once. They are drawn a page at a time, since a call
- * to the generator costs far more than its first bytes. Any thread may ask.
+ * Secure random bytes for one loop, each given out once. They are drawn a page at a time, since a
+ * call to the generator costs far more than its first bytes. Any thread may ask.
  */
 public final class Entropy implements RandomGenerator {
   private static final int PAGE_BYTES = 4 << 10;
