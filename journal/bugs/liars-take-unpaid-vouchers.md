@@ -21,6 +21,8 @@ Holding the whole payment until the payout had ended would have been simpler. Bu
 
 The receiver's own books already have the credit, and rule 12 freezes a ledger whose parent states another balance. So `SETTLED` counts what is held back.
 
+We first forgot the audit, which called any unbooked credit a fault. Three of 110 seeds of `--aim lost-dividends,wide-loss` showed that. It now allows a root's credit of vouchers only beside its own unbooked debit.
+
 A lie that can never be met stays in suspense, and no command removes it. It cannot be dropped by rule, since an honest payer's vouchers may come from a child that is still absent.
 
 ## Test

@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.audit.Auditor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
@@ -257,6 +258,7 @@ class DividendRebuildTest extends ActionFixture {
     assertThat(dividends()).containsEntry("alpha main", 277L);
     assertThat(omnibus("M", "payer2", voucher())).isZero();
     assertThat(net.ledgers.get("M").rebuild().suspense().size()).isEqualTo(2);
+    assertThat(new Auditor(net.ledgers.get("M").export(), List.of()).findings().failed()).isEmpty();
     net.restoreTwin("M");
   }
 

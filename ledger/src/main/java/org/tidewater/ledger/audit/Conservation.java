@@ -1,5 +1,7 @@
 package org.tidewater.ledger.audit;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -63,13 +65,24 @@ final class Conservation {
     requireBalanced();
     Map<Asset, Long> totals = new TreeMap<>();
     books.forEach(line -> totals.merge(line.asset(), line.balance(), Conservation::add));
-    unbooked.forEach(one -> requireDebit(one, totals.getOrDefault(one.asset(), 0L)));
+    Set<Settlement> unpaired = new LinkedHashSet<>(inside);
+    unbooked.stream()
+        .filter(one -> !waitsForItsDebit(one, unpaired))
+        .forEach(one -> requireDebit(one, totals.getOrDefault(one.asset(), 0L)));
     inside.forEach(one -> totals.merge(one.asset(), one.amount(), Conservation::add));
     fromParents.forEach((asset, sum) -> totals.merge(asset, -sum, Conservation::add));
     return totals;
   }
 
-  /** A credit that nobody claims is booked to an account at once, unless it would not fit. */
+  /** A rebuilt depository books a credit of vouchers only with its debit. */
+  private boolean waitsForItsDebit(Settlement credit, Set<Settlement> unpaired) {
+    return parents.isEmpty()
+        && credit.amount() > 0
+        && Vouchers.isOne(credit.asset())
+        && unpaired.remove(new Settlement(0, credit.asset(), -credit.amount(), credit.hash()));
+  }
+
+  /** Any other credit that nobody claims is booked to an account at once, unless it would not fit. */
   private void requireDebit(Settlement unbooked, long total) {
     if (unbooked.amount() > 0 && total <= Long.MAX_VALUE - unbooked.amount()) {
       findings.fault(Findings.Check.CONSERVATION, "no account has the credit of " + unbooked);
