@@ -1,9 +1,9 @@
 package org.tidewater.ledger.audit;
 
 import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.tidewater.ledger.audit.ParentStatement.Settlement;
 import org.tidewater.ledger.book.Cause;
@@ -82,7 +82,9 @@ final class Conservation {
         && unpaired.remove(new Settlement(0, credit.asset(), -credit.amount(), credit.hash()));
   }
 
-  /** Any other credit that nobody claims is booked to an account at once, unless it would not fit. */
+  /**
+   * Any other credit that nobody claims is booked to an account at once, unless it would not fit.
+   */
   private void requireDebit(Settlement unbooked, long total) {
     if (unbooked.amount() > 0 && total <= Long.MAX_VALUE - unbooked.amount()) {
       findings.fault(Findings.Check.CONSERVATION, "no account has the credit of " + unbooked);
