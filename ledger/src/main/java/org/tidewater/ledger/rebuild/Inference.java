@@ -1,6 +1,7 @@
 package org.tidewater.ledger.rebuild;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.protocol.value.Via;
 import org.tidewater.protocol.value.Vouchers;
 
 /** Works out from the {@link Evidence} what has settled, whose it is, and what nobody can know. */
@@ -119,6 +121,7 @@ final class Inference {
             && evidence.duesOf(one.key().hash()).stream().noneMatch(one::fits)) {
           due.stage = Due.Stage.SUSPENDED;
           due.abovePosition = stray.posting().parentPosition();
+          due.returned = requireNonNullElse(stray.posting().receipt().returned(), Via.NONE);
           evidence.dues.put(Due.Key.of(due.settlement, due.local), due);
         }
       }
@@ -127,20 +130,14 @@ final class Inference {
 
   /**
    * A payer's word is enough if the receiver says the same, or is silent and the payer is certain.
-   * Otherwise an operator must rule, and the amount is the receiver's if that has given one.
+   * Otherwise an operator must rule, and the amount is the receiver's.
    */
   void findLeg(Testimony.Decided trade, Searches searches, boolean isRuled) {
     HashLock hash = trade.decision().attempt().hash();
-    List<Seeker> receivers =
-        Stream.concat(
-                searches.seekers(hash, Direction.IN).stream(),
-                evidence.assertedOf(hash).stream()
-                    .filter(one -> !one.pays() && isLegless(one))
-                    .map(one -> new Seeker(one.code(), one.leg(), true)))
-            .toList();
+    List<Seeker> receivers = receiversOf(hash, searches);
     List<Leg> owed = receivers.stream().map(Seeker::leg).toList();
     for (Seeker payer : searches.seekers(hash, Direction.OUT)) {
-      if ((owed.isEmpty() ? payer.knowsAmount() || isRuled : owed.contains(payer.leg()))
+      if ((owed.isEmpty() ? payer.knowsAmount() : owed.contains(payer.leg()))
           && !hasLeg(trade)
           && (payer.holder() == HolderCode.OWN
               || canPay(witnesses.childWith(payer.holder()), payer.leg()))) {
@@ -151,6 +148,16 @@ final class Inference {
       var _ =
           pay(trade, receivers.getFirst().leg(), HolderCode.UNKNOWN, receivers.getFirst().holder());
     }
+  }
+
+  /** Those who own up to receiving the lost leg of the trade under this hash. */
+  List<Seeker> receiversOf(HashLock hash, Searches searches) {
+    return Stream.concat(
+            searches.seekers(hash, Direction.IN).stream(),
+            evidence.assertedOf(hash).stream()
+                .filter(one -> !one.pays() && isLegless(one))
+                .map(one -> new Seeker(one.code(), one.leg(), true)))
+        .toList();
   }
 
   /** An operator has given the leg. A side that nobody seeks in that amount goes to suspense. */
@@ -295,7 +302,7 @@ final class Inference {
 
   /**
    * Otherwise a child could make value, by owning up to a payment that it cannot meet. Its vouchers
-   * may be credited again only once this is known, and their debit then waits in suspense.
+   * may be credited again only once this is known, and both sides then wait in suspense.
    */
   private boolean canPay(@Nullable Witness payer, Leg leg) {
     if (payer == null) {

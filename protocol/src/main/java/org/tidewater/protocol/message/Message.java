@@ -27,6 +27,7 @@ import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Terms;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.value.Via;
+import org.tidewater.protocol.value.Vouchers;
 
 /** A message on a link. Messages of one type have one size, and none can name an account. */
 public sealed interface Message {
@@ -281,8 +282,20 @@ public sealed interface Message {
   /** About a corporate action, in the securities tree. From level 3. */
   sealed interface OfActions extends Message {}
 
-  /** Downwards, how far the depository has taken an action. Upwards, one that it may have lost. */
-  record Notice(ActionTerms terms, ActionStage stage, Seal seal) implements OfActions {}
+  /**
+   * Downwards, how far the depository has taken an action. Upwards, one that it may have lost.
+   *
+   * @param series of its vouchers. Only the depository knows which paying ledger that stands for
+   */
+  record Notice(ActionTerms terms, ActionStage stage, int series, Seal seal) implements OfActions {
+    public Notice {
+      Vouchers.checkSeries(series);
+    }
+
+    public Asset voucher() {
+      return Vouchers.of(terms.currency(), series);
+    }
+  }
 
   /**
    * The child held this position at the record time, and is paid for it. The vouchers are now in

@@ -2,6 +2,7 @@ package org.tidewater.replica.consensus;
 
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
+import static org.tidewater.replica.consensus.RaftContext.CROWDED_PERCENT;
 
 import java.util.Comparator;
 import java.util.List;
@@ -12,9 +13,9 @@ import org.tidewater.replica.wire.PeerMessage;
 
 /**
  * Finds a follower that would lead better than this replica. A leader whose disk or link is slow,
- * whose machine is robbed or full, or whose site is distant still sends heartbeats, so nobody would
- * depose it, yet every commit waits for it. Nothing here bears on safety. See
- * journal/three-sites.md and journal/steady-leaders.md.
+ * whose loop is starved, whose machine is robbed or full, or whose site is distant still sends
+ * heartbeats, so nobody would depose it, yet every commit waits for it. Nothing here bears on
+ * safety. See journal/three-sites.md and journal/steady-leaders.md.
  *
  * <p>A handover stalls every route through the ledger, and its successor's code is cold. So a
  * ledger that is <em>working</em> moves only for a clear and lasting gain. One at rest goes by its
@@ -40,7 +41,6 @@ final class Successors {
 
   // A full machine sheds leaders to one with room, and takes its own back unless it is crowded.
   private static final int FULL_PERCENT = 93;
-  private static final int CROWDED_PERCENT = 85;
   private static final int ROOMY_PERCENT = 75;
 
   /** A working ledger moves only to a machine with this much more room. */
@@ -50,6 +50,26 @@ final class Successors {
   private static final int LOADED_PERCENT = 50;
 
   private static final int SMALL_GAIN_PERCENT = 10;
+
+  /**
+   * A starved leader leaves once it has lost this much time, or up to twice as much. Those on one
+   * machine draw their own, so the first to go may relieve the rest.
+   */
+  private static final int LOST_MILLIS = 600;
+
+  /** An attempt that fails stops the log for a good part of this. */
+  private static final int STARVED_RETRY_MILLIS = 4_000;
+
+  /**
+   * Its successor's loop must be granted about this many points more, and 1.5 to 2.5 times as much.
+   */
+  private static final int GRANTED_GAIN_PERCENT = 20;
+
+  /** A follower whose loop is granted less than this would soon be starved as a leader. */
+  private static final int PINCHED_PERCENT = 30;
+
+  /** A spare is sent its entries in batches. */
+  private static final int NEAR_LEVEL_ENTRIES = 256;
 
   /** A ledger is working if it has noted so much work within this time. */
   private static final int LEAST_WORK = 16;
@@ -77,6 +97,11 @@ final class Successors {
   /** A replica that has come back may still be applying, or fetching its history. */
   private static final int RETURN_MILLIS = 15_000;
 
+  /** Work that waits in a distant site, or on a much fuller machine, does not wait for all that. */
+  private static final int QUICK_RETURN_MILLIS = 3_000;
+
+  private static final int SPACIOUS_PERCENT = 60;
+
   /** Many routes pass a ledger with children, so the leaves on its machine go first. */
   private static final int RELAYS_PATIENCE = 3;
 
@@ -96,6 +121,10 @@ final class Successors {
     int stolenPercent;
     int busyPercent;
     double peakBusyPercent;
+    int grantedPercent;
+
+    /** Whether it holds nearly all the log, and has not just started. */
+    boolean isReady;
 
     /** Since when it has kept up in this term, on a sound machine. */
     long steadyMillis = NEVER;
@@ -111,6 +140,7 @@ final class Successors {
 
   private final RaftContext context;
   private final Soundings soundings;
+  private final Starvation starvation;
   private final List<Candidate> candidates;
   private int invitedTerm;
   private int operatorsTerm;
@@ -121,6 +151,7 @@ final class Successors {
   private long crowdedSinceMillis = NEVER;
   private long robbedSinceMillis = NEVER;
   private double stagger = 1;
+  private long starvedRetryMillis;
 
   private long workSinceMark;
   private long markMillis;
@@ -129,6 +160,7 @@ final class Successors {
   Successors(RaftContext context, Soundings soundings) {
     this.context = context;
     this.soundings = soundings;
+    this.starvation = new Starvation(context.clock());
     this.candidates = IntStream.range(0, context.size()).mapToObj(Candidate::new).toList();
   }
 
@@ -144,6 +176,8 @@ final class Successors {
     electedMillis = nowMillis;
     staysUntilMillis = term == operatorsTerm ? nowMillis + OPERATORS_CHOICE_MILLIS : 0;
     startWaitingAgain();
+    starvation.startAgain();
+    starvedRetryMillis = 0;
     workSinceMark = 0;
     markMillis = nowMillis;
     candidates.forEach(each -> each.steadyMillis = NEVER);
@@ -155,6 +189,14 @@ final class Successors {
   /** Zero where no leaders are listed, since nothing would bring a leader that was shed back. */
   int busyPercent() {
     return isPlanned() ? context.clock().busyPercent() : 0;
+  }
+
+  int grantedPercent() {
+    return isPlanned() ? starvation.grantedPercent() : 100;
+  }
+
+  boolean isStarved() {
+    return isPlanned() && starvation.lostMillis() >= LOST_MILLIS;
   }
 
   /** Call it before the reply is counted as an answer. */
@@ -175,6 +217,9 @@ final class Successors {
     it.quickDisk = reply.quickDisk();
     it.stolenPercent = reply.stolenPercent();
     it.busyPercent = reply.busyPercent();
+    it.grantedPercent = reply.grantedPercent();
+    it.isReady =
+        lastIndex - reply.index() <= NEAR_LEVEL_ENTRIES && nowMillis >= follower.coldUntilMillis;
   }
 
   void noteWork(long count, long nowMillis) {
@@ -203,6 +248,11 @@ final class Successors {
       return withQuickDisks(nowMillis).count() >= context.majority()
           ? best(withQuickDisks(nowMillis), comparingLong(each -> -each.heardMillis))
           : Vote.NOBODY;
+    }
+    int better =
+        isStarved() && nowMillis >= starvedRetryMillis ? betterFed(nowMillis) : Vote.NOBODY;
+    if (better != Vote.NOBODY) {
+      return better;
     }
     if (isLeftAloneNear(nowMillis) && busyPercent() >= LOADED_PERCENT) {
       int roomier = roomier(false, SMALL_GAIN_PERCENT, false, nowMillis);
@@ -248,7 +298,34 @@ final class Successors {
         && !wasInvited
         && !context.relays()
         && isListed(context.self())
-        && candidates.stream().noneMatch(it -> isListed(it.replica) && isFresh(it, nowMillis));
+        && !hasListedFollower(nowMillis - FRESH_MILLIS);
+  }
+
+  private boolean hasListedFollower(long heardAfterMillis) {
+    return candidates.stream()
+        .anyMatch(it -> isListed(it.replica) && it.heardMillis > heardAfterMillis);
+  }
+
+  /** While both near sites are there, a distant leader slows every commit, so that takes more. */
+  private int betterFed(long nowMillis) {
+    double bearableMillis = LOST_MILLIS * (1 + (stagger - 1) / (MOST_STAGGER - 1));
+    long lostMillis = starvation.lostMillis();
+    if (lostMillis < bearableMillis) {
+      return Vote.NOBODY;
+    }
+    boolean mayGoFar =
+        lostMillis >= 2 * bearableMillis || !hasListedFollower(nowMillis - LOOK_MILLIS);
+    int own = grantedPercent();
+    int leastPercent = own + 1 + Math.clamp(GRANTED_GAIN_PERCENT, own / 2, 3 * own / 2);
+    return best(
+        withQuickDisks(nowMillis)
+            .filter(each -> mayGoFar || isListed(each.replica))
+            .filter(each -> each.isReady && each.grantedPercent >= leastPercent),
+        comparingInt(each -> -each.grantedPercent));
+  }
+
+  private boolean isPinched(Candidate candidate) {
+    return candidate.grantedPercent < Math.min(PINCHED_PERCENT, grantedPercent());
   }
 
   private boolean isTimeToShed(boolean patient, long nowMillis) {
@@ -264,7 +341,7 @@ final class Successors {
             .filter(each -> each.busyPercent(working) < ROOMY_PERCENT)
             .filter(each -> each.busyPercent(working) + gainPercent <= busyPercent())
             .filter(each -> each.stolenPercent < ROBBED_PERCENT)
-            .filter(each -> each.steadyMillis != NEVER),
+            .filter(each -> each.steadyMillis != NEVER && !isPinched(each)),
         comparingInt(each -> each.busyPercent));
   }
 
@@ -274,7 +351,7 @@ final class Successors {
         withQuickDisks(nowMillis)
             .filter(each -> isListed(each.replica))
             .filter(each -> LESS_ROBBED * each.stolenPercent <= stolenPercent)
-            .filter(each -> each.busyPercent < CROWDED_PERCENT),
+            .filter(each -> each.busyPercent < CROWDED_PERCENT && !isPinched(each)),
         comparingInt(each -> each.stolenPercent));
   }
 
@@ -284,9 +361,11 @@ final class Successors {
     for (int place = 0; place < rank(context.self()); place++) {
       Candidate it = candidates.get(context.leaders().get(place));
       boolean corrects = strayed && it.steadyMillis <= electedMillis + CORRECT_MILLIS;
-      int waitMillis = corrects ? CORRECT_MILLIS : RETURN_MILLIS;
+      int returnMillis = working && isMuchBetter(it) ? QUICK_RETURN_MILLIS : RETURN_MILLIS;
+      int waitMillis = corrects ? CORRECT_MILLIS : returnMillis;
       if (hasLasted(it.steadyMillis, waitMillis, nowMillis) && isFresh(it, nowMillis)) {
-        if (it.busyPercent(working) < (working ? worthMovingBelowPercent() : CROWDED_PERCENT)) {
+        if (it.busyPercent(working) < (working ? worthMovingBelowPercent() : CROWDED_PERCENT)
+            && !isPinched(it)) {
           return it.replica;
         }
         if (!corrects) {
@@ -297,6 +376,12 @@ final class Successors {
     return Vote.NOBODY;
   }
 
+  /** As a site is that has just returned, until it has most of its leaders back. */
+  private boolean isMuchBetter(Candidate home) {
+    return home.busyPercent < SPACIOUS_PERCENT
+        && (!isListed(context.self()) || home.busyPercent + GAIN_PERCENT <= busyPercent());
+  }
+
   private int worthMovingBelowPercent() {
     if (isListed(context.self())) {
       return Math.min(ROOMY_PERCENT, busyPercent() - GAIN_PERCENT + 1);
@@ -305,7 +390,8 @@ final class Successors {
   }
 
   /** Each attempt stops the log, so a follower that does not take the lead must earn another. */
-  void tried(int follower) {
+  void tried(int follower, long nowMillis) {
+    starvedRetryMillis = nowMillis + STARVED_RETRY_MILLIS;
     candidates.get(follower).steadyMillis = NEVER;
     soundings.forget();
     startWaitingAgain();

@@ -22,6 +22,9 @@ final class PeerCodec {
   private static final int HAS_CLIENT = 2;
   private static final int ASSURED = 4;
 
+  /** Its loop was denied some time, and one more byte says how much it got. */
+  private static final int DENIED = 8;
+
   private PeerCodec() {}
 
   static void write(PeerMessage message, ByteWriter out) {
@@ -136,9 +139,13 @@ final class PeerCodec {
             .writeByte(
                 (m.quickDisk() ? QUICK_DISK : 0)
                     | (m.hasClient() ? HAS_CLIENT : 0)
-                    | (m.assured() ? ASSURED : 0))
+                    | (m.assured() ? ASSURED : 0)
+                    | (m.grantedPercent() < 100 ? DENIED : 0))
             .writeByte(m.stolenPercent())
             .writeByte(m.busyPercent());
+        if (m.grantedPercent() < 100) {
+          out.writeByte(m.grantedPercent());
+        }
       }
       case PeerMessage.Mismatch m -> {
         out.writeByte(3).writeInt(m.term()).writeLong(m.refused()).writeLong(m.hint());
@@ -333,7 +340,7 @@ final class PeerCodec {
     long wallMillis = in.readLong();
     long monotonicMillis = in.readLong();
     int flags = in.readByte();
-    if ((flags & ~(QUICK_DISK | HAS_CLIENT | ASSURED)) != 0) {
+    if ((flags & ~(QUICK_DISK | HAS_CLIENT | ASSURED | DENIED)) != 0) {
       throw new MalformedException("no such flags: " + flags);
     }
     return new PeerMessage.Appended(
@@ -346,7 +353,8 @@ final class PeerCodec {
         (flags & HAS_CLIENT) != 0,
         (flags & ASSURED) != 0,
         in.readByte(),
-        in.readByte());
+        in.readByte(),
+        (flags & DENIED) != 0 ? in.readByte() : 100);
   }
 
   private static Set<Tree> readTrees(ByteReader in) {

@@ -78,7 +78,7 @@ class PacketCodecTest {
                         true),
                     true,
                     false),
-                new PeerMessage.Appended(1, 2, echo, 5, 6, true, false, true, 7, 80),
+                new PeerMessage.Appended(1, 2, echo, 5, 6, true, false, true, 7, 80, 100),
                 new PeerMessage.Mismatch(1, 2, 5, echo, 6),
                 new PeerMessage.Doubt(2),
                 new PeerMessage.Invitation(3, true),
@@ -148,6 +148,8 @@ class PacketCodecTest {
     Stream<Frame> peers =
         Stream.of(
                 new PeerMessage.Sounding(3, PeerMessage.Sounding.Step.ECHO, 77),
+                new PeerMessage.Appended(
+                    1, 2, PeerMessage.Echo.NONE, 5, 6, true, false, true, 7, 80, 45),
                 new PeerMessage.Forgotten(2),
                 new PeerMessage.Reminded(2, List.of()),
                 new PeerMessage.Terms(1, true, new PeerMessage.Terms.Pledge(2, position, 3), 4, 5))

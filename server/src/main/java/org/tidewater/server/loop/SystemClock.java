@@ -11,6 +11,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import org.tidewater.replica.port.Clock;
+import org.tidewater.replica.port.ThreadTime;
 
 /** The machine's clocks. The monotonic one starts at zero. */
 public final class SystemClock implements Clock {
@@ -75,5 +76,11 @@ public final class SystemClock implements Clock {
   @Override
   public int fullPercent() {
     return processors.fullPercent(monotonicMillis());
+  }
+
+  /** Only for that thread too. */
+  @Override
+  public ThreadTime threadTime() {
+    return processors.threadTime(monotonicMillis());
   }
 }
