@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.tidewater.cli.Tidewater;
 import org.tidewater.cli.manual.Manual;
 import org.tidewater.cli.manual.Terminal;
 import picocli.CommandLine.Command;
@@ -25,9 +26,10 @@ class ReleaseIT {
   private static final Pattern RELATIVE_LINK = Pattern.compile("]\\((?!\\w+:)([^)#\\s]+)");
 
   private static final Pattern JOURNAL_PAGE = Pattern.compile("`(journal/[^`]*)` in the sources");
+  private static final Pattern COPIED = Pattern.compile("/(shaded|thirdparty)/");
 
   @Test
-  void theArchiveRunsTheDemoOnItsOwn(@TempDir Path temporary) throws IOException {
+  void theArchiveRunsTheDemoAndTheTutorialOnItsOwn(@TempDir Path temporary) throws IOException {
     Path folder = Files.createDirectory(temporary.resolve("a folder"));
     Manual runbook = Manual.read("docs/operate/install.md");
     try (Terminal terminal = new Terminal(folder)) {
@@ -77,7 +79,16 @@ class ReleaseIT {
               terminal.type(
                   "LC_ALL=C \"$JAVA_HOME/bin/java\" -jar lib/tidewater.jar lookup 売り-1 || echo \"exit $?\""))
           .contains("cannot decode", "exit 2");
+      followTheTutorial(terminal, release);
       checkTheRigsAreApart(terminal, release);
+    }
+  }
+
+  private static void followTheTutorial(Terminal terminal, Path release) throws IOException {
+    try {
+      terminal.follow(Manual.read(release.resolve("docs/start/tutorial.md").toString()));
+    } finally {
+      Tidewater.commandLine().execute("down", "--dir", release.resolve(".tidewater").toString());
     }
   }
 
@@ -125,12 +136,18 @@ class ReleaseIT {
       try (JarFile jar = new JarFile(release.resolve(name).toFile())) {
         jar.stream()
             .map(JarEntry::getName)
-            .filter(
-                entry -> entry.endsWith(".class") && noticed.stream().noneMatch(entry::startsWith))
+            .filter(entry -> entry.endsWith(".class"))
+            .filter(entry -> noticed.stream().noneMatch(prefix -> covers(prefix, entry)))
             .forEach(entry -> others.add(entry.substring(0, entry.lastIndexOf('/') + 1)));
       }
     }
     return others;
+  }
+
+  /** A library that another has copied into its own packages needs a notice of its own. */
+  private static boolean covers(String prefix, String entry) {
+    return entry.startsWith(prefix)
+        && (prefix.equals("META-INF/") || !COPIED.matcher(entry).find(prefix.length() - 1));
   }
 
   private static List<String> brokenLinks(Path release) throws IOException {
