@@ -82,6 +82,13 @@
                     <exclude>META-INF/services/org.codehaus.stax2.validation.*</exclude>
                   </excludes>
                 </filter>
+                <filter>
+                  <!-- Likewise its copy of Protocol Buffers. Metrics are served only as text. -->
+                  <artifact>io.prometheus:prometheus-metrics-exposition-formats</artifact>
+                  <excludes>
+                    <exclude>io/**</exclude>
+                  </excludes>
+                </filter>
               </filters>
               <transformers>
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>

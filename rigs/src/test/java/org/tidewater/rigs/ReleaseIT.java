@@ -85,8 +85,13 @@ class ReleaseIT {
   }
 
   private static void followTheTutorial(Terminal terminal, Path release) throws IOException {
+    List<Manual.Step> steps =
+        Manual.read(release.resolve("docs/start/tutorial.md").toString()).steps();
     try {
-      terminal.follow(Manual.read(release.resolve("docs/start/tutorial.md").toString()));
+      terminal.follow(new Manual(steps.subList(0, steps.size() - 1)));
+      // The jar leaves out a part of the library that writes these.
+      assertThat(terminal.type("call alder metrics")).contains("tidewater_replica_leader");
+      terminal.follow(new Manual(List.of(steps.getLast())));
     } finally {
       Tidewater.commandLine().execute("down", "--dir", release.resolve(".tidewater").toString());
     }
