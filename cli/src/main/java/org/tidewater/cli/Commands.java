@@ -41,6 +41,8 @@ import org.tidewater.cli.client.UnmatchedCommand;
 import org.tidewater.cli.client.WhoAmICommand;
 import org.tidewater.cli.corporate.CorporateActionCommand;
 import org.tidewater.cli.demo.DemoCommand;
+import org.tidewater.cli.leave.CloseChildCommand;
+import org.tidewater.cli.leave.LeaveCommand;
 import org.tidewater.cli.membership.AdmitCommand;
 import org.tidewater.cli.membership.CertificateCommand;
 import org.tidewater.cli.membership.IntroduceCommand;
@@ -191,6 +193,8 @@ final class Commands {
                   IntroduceCommand.class,
                   JoinCommand.class,
                   AdmitCommand.class,
+                  LeaveCommand.class,
+                  CloseChildCommand.class,
                   ReplaceCommand.class,
                   CertificateCommand.class,
                   PeersCommand.class)),

@@ -1,5 +1,9 @@
 package org.tidewater.ledger;
 
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Refusal;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.stream.Stream;
 import org.tidewater.ledger.archive.Archive;
@@ -73,7 +77,7 @@ final class Parts {
     roster = new Roster(config, links, (tree, child) -> trees.addChild(tree, links.get(child)));
     gazette = new Gazette(context, links, child -> roster.hasChild(Tree.SECURITIES, child));
     recovery = new Recovery(context, links, trees, roster, () -> counterparties.count() > 0);
-    Restrictions restrictions = new Restrictions(context, links, recovery, trees::withdrawExpects);
+    Restrictions restrictions = new Restrictions(context, links, recovery, trees::withdrawExpects, this::whyNotEmpty);
     suspense = new Suspense(context, book);
     rebuild = new Rebuild(context, links, book, recovery, suspense, new PartsInRebuild(this));
     parties =
@@ -104,6 +108,16 @@ final class Parts {
   /** Whether it, or a ledger below it, has a card's door open and takes work. */
   private boolean tradesByName() {
     return counterparties.mailbox().size() > 0 && !context.closures().isDraining();
+  }
+
+  private @Nullable Refusal whyNotEmpty(LedgerName child) {
+    if (trees.holdsAnything(child)) {
+      return Refusal.CHILD_HOLDS;
+    } else if (trees.hasOpenRecords(child)) {
+      return Refusal.CHILD_HAS_WORK;
+    }
+    boolean isInDoubt = rebuild.whyUnreadable(AccountPath.omnibusOf(child), _ -> true) != null;
+    return isInDoubt || actions.owes(child) ? Refusal.CHILD_IS_OWED : null;
   }
 
   long usedBytes() {

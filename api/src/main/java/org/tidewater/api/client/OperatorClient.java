@@ -75,6 +75,11 @@ public final class OperatorClient {
     return restrict("suspend", child, new Procedure.Child(child));
   }
 
+  /** Suspends a child that has left. It fails with {@code child_not_empty} unless that is empty. */
+  public CompletableFuture<Done> closeChild(String child) {
+    return restrict("children/close", child, new Procedure.Child(child));
+  }
+
   /** Refuses new instructions, and every child's new work. */
   public CompletableFuture<Done> drain() {
     return restrict("drain", null, Map.of());

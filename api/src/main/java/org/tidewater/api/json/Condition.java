@@ -83,6 +83,7 @@ public record Condition(
    * @param keepsTooLittle true at the leader of a rebuild, if this neighbour's postings do not go
    *     back to its books
    * @param silent true at the leader, if this neighbour has said nothing since it began to lead
+   * @param closed true if this child was suspended by closing it, and otherwise absent
    */
   public record LinkCondition(
       String neighbour,
@@ -96,7 +97,8 @@ public record Condition(
       @Nullable Boolean excused,
       @Nullable Boolean unwitnessed,
       @Nullable Boolean keepsTooLittle,
-      @Nullable Boolean silent) {}
+      @Nullable Boolean silent,
+      @Nullable Boolean closed) {}
 
   /**
    * The ledgers directly below an institution.

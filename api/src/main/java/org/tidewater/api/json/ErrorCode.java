@@ -64,6 +64,7 @@ public enum ErrorCode {
   TOO_MANY_CREDENTIALS(422),
   TOO_MANY_POLICIES(422),
   NOT_A_CHILD(422),
+  CHILD_NOT_EMPTY(409),
   UNKNOWN_ACTION(404),
   /** The corporate action has other terms, or is past this step or has yet to reach it. */
   ACTION_CONFLICT(409),
@@ -130,6 +131,7 @@ public enum ErrorCode {
           TOO_MANY_CREDENTIALS,
           TOO_MANY_CHILDREN,
           NOT_A_CHILD,
+          CHILD_NOT_EMPTY,
           NOT_A_LEAF,
           UNDER_A_LEAF,
           OMNIBUS_ACCOUNT,

@@ -12,7 +12,7 @@ public final class Procedure {
   /** {@code limit} is one of the names in {@link Condition#limits}. */
   public record RaiseLimit(String limit, Integer value) {}
 
-  /** Names the child to suspend or excuse. */
+  /** Names the child to suspend, close or excuse. */
   public record Child(@Nullable String child) {}
 
   /**

@@ -51,7 +51,7 @@ abstract class ClosingCommand extends ProcedureCommand {
     Map<String, Long> sent = new HashMap<>();
     polling.await(() ->
         operator.freshCondition().join().links().stream()
-            .filter(this::covers)
+            .filter(link -> covers(link) && link.closed() == null)
             .filter(link ->
                 link.acknowledged() < sent.computeIfAbsent(link.neighbour(), _ -> link.sent()))
             .toList() // So that every link's mark is taken at the first look.

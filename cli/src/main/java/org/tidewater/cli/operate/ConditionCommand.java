@@ -117,6 +117,9 @@ public final class ConditionCommand extends LedgerCommand {
       }
       return link.excused() == null ? "no answer yet" : "excused";
     }
+    if (link.closed() != null) {
+      return "closed";
+    }
     return Boolean.TRUE.equals(link.suspended()) ? "suspended" : "open";
   }
 

@@ -54,7 +54,7 @@ public final class ResumeCommand extends ProcedureCommand {
     Condition now = client.operator().freshCondition().join();
     List<String> suspended =
         now.links().stream()
-            .filter(link -> Boolean.TRUE.equals(link.suspended()))
+            .filter(link -> Boolean.TRUE.equals(link.suspended()) && link.closed() == null)
             .map(Condition.LinkCondition::neighbour)
             .toList();
     print(

@@ -33,6 +33,7 @@ public sealed interface Command {
           Command.UseUp,
           Command.Watch,
           Command.Admit,
+          Command.CloseChild,
           Command.RaiseLimit,
           Command.RequireTotals,
           Command.SetPause,
@@ -189,6 +190,13 @@ public sealed interface Command {
       this(child, closed, revision, false);
     }
   }
+
+  /**
+   * An operator suspends a child that has left, unless it still holds or is owed anything.
+   *
+   * @param revision of that child's suspension, as the sender last saw it
+   */
+  record CloseChild(LedgerName child, Revision revision) implements Request {}
 
   /** An operator makes more room. Raising a limit to what it is changes nothing. */
   record RaiseLimit(Limit limit, int value) implements Request {}

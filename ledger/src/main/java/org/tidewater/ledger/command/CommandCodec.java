@@ -108,6 +108,10 @@ public final class CommandCodec {
             .writeNullable(restrict.child(), LedgerName::write);
         restrict.revision().write(out.writeBoolean(restrict.closed()));
       }
+      case Command.CloseChild(var child, var revision) -> {
+        child.write(out.writeByte(120));
+        revision.write(out);
+      }
       case Command.RequireTotals rule ->
           rule.revision().write(out.writeByte(45).writeBoolean(rule.required()));
       case Command.Widen widen ->
@@ -230,6 +234,7 @@ public final class CommandCodec {
       case 30, 38 ->
           new Command.Restrict(
               in.readNullable(LedgerName::read), in.readBoolean(), Revision.read(in), tag == 38);
+      case 120 -> new Command.CloseChild(LedgerName.read(in), Revision.read(in));
       case 31 -> new Command.Restored(in.readList(Newcomer::read));
       case 39 -> new Command.Restored(in.readList(Newcomer::read), in.readLong());
       case 40 -> new Command.Widen(in.readLong(), in.readLong());

@@ -113,6 +113,9 @@ public enum Refusal {
   CARDS_CHANGED("the cards changed while this request was on its way; send it again"),
   TOO_MANY_CARDS("the ledger has reached its limit of 4,096 counterparties"),
   NOT_A_CHILD("this ledger has no child of that name"),
+  CHILD_HOLDS("that child's omnibus is not empty"),
+  CHILD_HAS_WORK("that child still has an EXPECT or a lock open"),
+  CHILD_IS_OWED("a corporate action, or a settlement in suspense, may yet credit that child"),
   /** Worth retrying. */
   OVERLOADED("the network or this ledger has more work than it can carry"),
   /** Worth retrying once an operator has acted. */

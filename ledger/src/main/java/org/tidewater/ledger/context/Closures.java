@@ -9,12 +9,17 @@ import org.tidewater.protocol.value.LedgerName;
 
 /** Where an operator has stopped new work: from some children, or from all children and clients. */
 public final class Closures {
-  /** One child's suspension, or the drain. */
-  public record Closure(boolean closed, Revision revision) {
-    private static final Closure NEVER_CLOSED = new Closure(false, Revision.FIRST);
+  /**
+   * One child's suspension, or the drain.
+   *
+   * @param hasLeft whether the child was found empty, so that nobody need wait for it
+   */
+  public record Closure(boolean closed, Revision revision, boolean hasLeft) {
+    private static final Closure NEVER_CLOSED = new Closure(false, Revision.FIRST, false);
 
     private void addTo(RunningDigest digest) {
-      digest.mix(2 * revision.number() + (closed ? 1 : 0));
+      long mark = 2 * revision.number() + (closed ? 1 : 0);
+      digest.mix(hasLeft ? -mark : mark);
     }
   }
 
@@ -43,13 +48,21 @@ public final class Closures {
   }
 
   public void set(@Nullable LedgerName child, boolean closed) {
-    Closure next = new Closure(closed, of(child).revision().next());
+    Closure next = new Closure(closed, of(child).revision().next(), closed && of(child).hasLeft());
     if (child == null) {
       drain = next;
       holdsCards &= closed;
     } else {
       suspensions.put(child, next);
     }
+  }
+
+  public boolean hasLeft(LedgerName child) {
+    return of(child).hasLeft();
+  }
+
+  public void markLeft(LedgerName child) {
+    suspensions.put(child, new Closure(true, of(child).revision().next(), true));
   }
 
   /** No books can show what was forbidden or raised in the span that they have lost. */

@@ -333,6 +333,13 @@ public final class CorporateActions implements RecordDates {
         .reduce(0, Collector::sum);
   }
 
+  /** Whether this child has a position in an action that has yet to pay it. */
+  public boolean owes(LedgerName child) {
+    Account omnibus = book.omnibusOf(child);
+    return register.open().stream()
+        .anyMatch(one -> !one.hasPaid(child) && one.positions().of(omnibus) != 0);
+  }
+
   @Override
   public boolean isIncome(AccountPath account) {
     return till.isIncome(account);

@@ -33,6 +33,7 @@ import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.table.Damage;
 import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.value.Card;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteWriter;
 
 /** Hands a request that is allowed to the part that carries it out. */
@@ -74,7 +75,8 @@ public record Dispatch(
       case Access.Revoke revoke -> access.revoke(revoke);
       case Command.InEpoch _, Access.Signed _, Access.FromFile _, Approving _, Command.InOrder _ ->
           new Result.Refused(Refusal.FORBIDDEN, Field.NONE);
-      case Command.Restrict restrict -> restrict(restrict);
+      case Command.Restrict restrict -> noting(restrict.child(), restrictions.change(restrict));
+      case Command.CloseChild close -> noting(close.child(), restrictions.close(close));
       case Clearing word -> rebuild.clear(word);
       case CorporateAction word ->
           refusals.guard(word, actions.judge(word), () -> actions.apply(word));
@@ -127,10 +129,9 @@ public record Dispatch(
     return Result.DONE;
   }
 
-  private Result restrict(Command.Restrict request) {
-    Result result = restrictions.change(request);
+  private Result noting(@Nullable LedgerName child, Result result) {
     if (result instanceof Result.Refused refused && refused.reason() == Refusal.NOT_A_CHILD) {
-      refusals.keep(Subject.child(requireNonNull(request.child())), refused);
+      refusals.keep(Subject.child(requireNonNull(child)), refused);
     }
     return result;
   }

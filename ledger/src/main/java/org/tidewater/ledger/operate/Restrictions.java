@@ -1,6 +1,7 @@
 package org.tidewater.ledger.operate;
 
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
@@ -18,9 +19,15 @@ public final class Restrictions {
   private final Links links;
   private final Recovery recovery;
   private final Consumer<LedgerName> withdrawExpects;
+  private final Function<LedgerName, @Nullable Refusal> whyNotEmpty;
 
   public Restrictions(
-      Context context, Links links, Recovery recovery, Consumer<LedgerName> withdrawExpects) {
+      Context context,
+      Links links,
+      Recovery recovery,
+      Consumer<LedgerName> withdrawExpects,
+      Function<LedgerName, @Nullable Refusal> whyNotEmpty) {
+    this.whyNotEmpty = whyNotEmpty;
     this.context = context;
     this.links = links;
     this.recovery = recovery;
@@ -29,7 +36,7 @@ public final class Restrictions {
 
   public Result change(Command.Restrict request) {
     LedgerName child = request.child();
-    if (child != null && (links.find(child) == null || context.config().trusts(child))) {
+    if (child != null && !isChild(child)) {
       return new Result.Refused(Refusal.NOT_A_CHILD, Field.CHILD);
     }
     if (child == null
@@ -46,6 +53,27 @@ public final class Restrictions {
             now.closed() == request.closed() && !endsDispute,
             child == null ? Field.DRAIN_REVISION : Field.SUSPENSION_REVISION,
             () -> set(child, request.closed()));
+  }
+
+  /** With no record open, nothing can reach the omnibus of a child that is suspended. */
+  public Result close(Command.CloseChild request) {
+    LedgerName child = request.child();
+    if (!isChild(child)) {
+      return new Result.Refused(Refusal.NOT_A_CHILD, Field.CHILD);
+    }
+    Closures closures = context.closures();
+    Closures.Closure now = closures.of(child);
+    Refusal reason = whyNotEmpty.apply(child);
+    // A refusal too takes the next revision, or a late copy could act once the child is empty.
+    Runnable change =
+        reason == null ? () -> closures.markLeft(child) : () -> closures.set(child, now.closed());
+    Result result =
+        now.revision().guard(request.revision(), now.hasLeft(), Field.SUSPENSION_REVISION, change);
+    return reason == null ? result : new Result.Refused(reason, Field.CHILD);
+  }
+
+  private boolean isChild(LedgerName name) {
+    return links.find(name) != null && !context.config().trusts(name);
   }
 
   private void set(@Nullable LedgerName child, boolean closed) {

@@ -94,6 +94,7 @@ public final class Actions {
               !closed ? Verb.RESUME : child == null ? Verb.DRAIN : Verb.SUSPEND,
               Objects.toString(child, ""),
               "");
+      case Command.CloseChild close -> plain(Verb.SUSPEND, close.child(), "closed");
       case Command.RaiseLimit raise -> plain(Verb.RAISE_LIMIT, lower(raise.limit()), raise.value());
       case Command.SetPause(var subtree, var policy, _) ->
           plain(Verb.SET_PAUSE, name(subtree), policy == null ? "inherit" : lower(policy));

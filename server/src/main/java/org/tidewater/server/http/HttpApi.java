@@ -218,6 +218,7 @@ public final class HttpApi {
       case SWITCH -> upgrade.begin(caller, body, reply);
       case UNSTAGE -> upgrade.cancel(caller, reply);
       case HAND_OVER -> ProcedureEndpoints.handOver(caller, body, reply);
+      case CLOSE_CHILD -> ProcedureEndpoints.closeChild(request, body, reply);
       case SUSPEND -> ProcedureEndpoints.suspend(request, body, reply);
       case DRAIN -> ProcedureEndpoints.drain(request, reply);
       case RESUME -> ProcedureEndpoints.resume(request, body, reply);

@@ -126,7 +126,9 @@ public record Metrics(
 
   private void addLinks(Scrape page, LedgerName ledger, Health health) {
     Map<LedgerName, List<HostId>> neighbours = new LinkedHashMap<>(directory.circle(ledger));
-    boolean leads = Objects.requireNonNull(host.replica(ledger)).status().isLeader();
+    Replica replica = Objects.requireNonNull(host.replica(ledger));
+    boolean leads = replica.status().isLeader();
+    neighbours.keySet().removeIf(replica.inspect().closures()::hasLeft);
     List<HostId> group = Objects.requireNonNull(neighbours.remove(ledger));
     group.forEach(network::dial);
     page.gauge("replicas.connected", connected(group));

@@ -116,7 +116,8 @@ public final class Conditions {
         ledger.recovery().isExcused(neighbour) ? true : null,
         ledger.recovery().isUnwitnessed(neighbour) ? true : null,
         replica.tooLateFor().contains(neighbour) ? true : null,
-        replica.isSilent(neighbour) ? true : null);
+        replica.isSilent(neighbour) ? true : null,
+        ledger.closures().hasLeft(neighbour) ? true : null);
   }
 
   private static Condition.@Nullable Gap gap(LedgerReader ledger, LedgerName neighbour) {

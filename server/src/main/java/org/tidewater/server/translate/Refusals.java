@@ -233,6 +233,7 @@ public final class Refusals {
       case TOO_MANY_ACTIONS -> ErrorCode.TOO_MANY_ACTIONS;
       case WRONG_TOTAL -> ErrorCode.WRONG_TOTAL;
       case PROCEEDS_TO_COME -> ErrorCode.IN_SUSPENSE;
+      case CHILD_HOLDS, CHILD_HAS_WORK, CHILD_IS_OWED -> ErrorCode.CHILD_NOT_EMPTY;
       case NOT_A_CHILD -> ErrorCode.NOT_A_CHILD;
       // The server draws the secret, so a bad one is no fault of the client's.
       case BAD_SECRET -> ErrorCode.INTERNAL_ERROR;

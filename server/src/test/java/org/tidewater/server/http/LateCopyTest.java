@@ -194,7 +194,7 @@ class LateCopyTest extends WithClient {
         Ledger.restore(rig.csd.config(), rig.csd.snapshot(), rig.csd.shelf(), Salt.NONE);
     assertThat(
             List.of(restored.closures().of(null), restored.closures().of(new LedgerName("child"))))
-        .containsOnly(new Closures.Closure(true, new Revision(1)));
+        .containsOnly(new Closures.Closure(true, new Revision(1), false));
   }
 
   private void assertLateCopyIsRefused(Field field) {

@@ -5,7 +5,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.view.BalanceQuery;
+import org.tidewater.ledger.view.Balances;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.network.topology.Topology;
@@ -18,9 +23,12 @@ import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.Violation.Promise;
 
-/** What a seeded run's operators do meanwhile: hand over, suspend children, and drain. */
+/** What a seeded run's operators do meanwhile: hand over, suspend or close children, and drain. */
 final class Operators {
   private record Closure(LedgerName ledger, @Nullable LedgerName child) {}
+
+  private static final Set<Refusal> NOT_EMPTY =
+      Set.of(Refusal.CHILD_HOLDS, Refusal.CHILD_HAS_WORK, Refusal.CHILD_IS_OWED);
 
   private final Simulation simulation;
   private final Cluster cluster;
@@ -79,9 +87,57 @@ final class Operators {
     if (simulation.oracle().trust().protects(ledger) && closures.add(closure)) {
       simulation.faults().count(drain ? FaultKind.DRAIN : FaultKind.SUSPENSION);
       long lastsMillis = dice.anyScale(5, 10_000);
-      Runnable end =
-          () -> restrict(closure, false, Revision.FIRST.next(), () -> ended.add(closure));
-      restrict(closure, true, Revision.FIRST, () -> simulation.after(lastsMillis, end));
+      if (closure.child() != null && lastsMillis % 2 == 0) {
+        closeIfEmpty(closure, closure.child(), lastsMillis);
+      } else {
+        suspend(closure, Revision.FIRST, lastsMillis);
+      }
+    }
+  }
+
+  private void suspend(Closure closure, Revision seen, long lastsMillis) {
+    restrict(closure, true, seen, () -> endAfter(closure, seen.next(), lastsMillis));
+  }
+
+  private void endAfter(Closure closure, Revision seen, long lastsMillis) {
+    simulation.after(
+        lastsMillis,
+        () -> {
+          requireEmptyIfLeft(closure);
+          restrict(closure, false, seen, () -> ended.add(closure));
+        });
+  }
+
+  /** A child that is not empty is suspended instead. */
+  private void closeIfEmpty(Closure closure, LedgerName child, long lastsMillis) {
+    simulation
+        .clients()
+        .submit(
+            closure.ledger(),
+            List.of(new Command.CloseChild(child, Revision.FIRST)),
+            results -> {
+              if (results.getFirst().equals(Result.DONE)) {
+                simulation.faults().count(FaultKind.CLOSED_CHILD);
+                endAfter(closure, Revision.FIRST.next(), lastsMillis);
+              } else if (results.getFirst() instanceof Result.Refused refused
+                  && NOT_EMPTY.contains(refused.reason())) {
+                suspend(closure, Revision.FIRST.next(), lastsMillis);
+              }
+            });
+  }
+
+  private void requireEmptyIfLeft(Closure closure) {
+    LedgerName child = closure.child();
+    if (child == null || cluster.leader(closure.ledger()).isEmpty()) {
+      return;
+    }
+    LedgerReader books = cluster.books(closure.ledger());
+    var omnibus = new BalanceQuery(AccountPath.omnibusOf(child), null, null, 0, null, 1);
+    if (books.closures().hasLeft(child)
+        && (books.recordsOf(child) > 0
+            || (books.balances(omnibus) instanceof Balances.Page page
+                && page.totals().stream().anyMatch(one -> one.balance().units() != 0)))) {
+      throw Promise.CONTROL.broken(closure + " was closed, and is not empty");
     }
   }
 

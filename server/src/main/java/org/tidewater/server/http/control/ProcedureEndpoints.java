@@ -132,6 +132,11 @@ public final class ProcedureEndpoints {
     close(request, Fields.required("child", child(body), LedgerName::new), reply);
   }
 
+  public static void closeChild(Request request, ByteBuf body, Reply reply) {
+    LedgerName child = Fields.required("child", child(body), LedgerName::new);
+    Write.submit(request.caller(), new Command.CloseChild(child, revision(request, child)), reply);
+  }
+
   public static void drain(Request request, Reply reply) {
     close(request, null, reply);
   }

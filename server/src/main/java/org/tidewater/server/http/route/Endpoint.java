@@ -95,6 +95,7 @@ public enum Endpoint {
   SWITCH("POST", "upgrade/switch"),
   UNSTAGE("POST", "upgrade/cancel"),
   SUSPEND("POST", "suspend"),
+  CLOSE_CHILD("POST", "children/close"),
   DRAIN("POST", "drain"),
   RESUME("POST", "resume"),
   INTRODUCTION("GET", "introduction"),
@@ -181,7 +182,7 @@ public enum Endpoint {
 
   public boolean isForOperators() {
     return switch (this) {
-      case INTRODUCTION, ADMIT, PUBLISH_CARD, PEERS -> true;
+      case INTRODUCTION, ADMIT, CLOSE_CHILD, PUBLISH_CARD, PEERS -> true;
       case PROCESS, AUDIT, RAISE_LIMIT, PREPARE_RAISE -> true;
       case CREDENTIALS, ISSUE_CREDENTIAL, REVOKE_CREDENTIAL -> true;
       case CONDITION, BACKUP, HAND_OVER, SUSPEND, DRAIN, RESUME, EXCUSE -> true;
@@ -263,7 +264,7 @@ public enum Endpoint {
       case LOOK_UP, ADVICE -> List.of("client", "consistency");
       case CANCEL, CONFIRMATION -> List.of("client");
       case PRIORITISE -> List.of("client", "priority_revision");
-      case SUSPEND -> List.of("suspension_revision");
+      case SUSPEND, CLOSE_CHILD -> List.of("suspension_revision");
       case DRAIN -> List.of("drain_revision");
       case RESUME -> List.of("suspension_revision", "drain_revision");
       case CLEAR_ALARMS -> List.of("alarm_revision");

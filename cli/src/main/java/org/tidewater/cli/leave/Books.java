@@ -1,0 +1,65 @@
+package org.tidewater.cli.leave;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.CorporateAction;
+import org.tidewater.api.json.InstructionRequest;
+import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.ItemResult;
+import org.tidewater.api.json.MoveRequest;
+import org.tidewater.api.json.OpenAccount;
+import org.tidewater.api.json.Receipt;
+
+/** The old ledger or the new one, as one client of its operator's sees it. Every read is fresh. */
+interface Books {
+  /** A balance that is not zero. */
+  record Position(String account, String asset, BigDecimal amount) {
+    @Override
+    public String toString() {
+      return account + " holds " + amount.toPlainString() + " " + asset;
+    }
+  }
+
+  /** One snapshot of some leaf accounts, the empty ones too. */
+  record Holdings(List<String> accounts, List<Position> positions) {
+    static final Holdings NONE = new Holdings(List.of(), List.of());
+  }
+
+  /**
+   * A credit, or with a negative amount a debit.
+   *
+   * @param reference empty unless it is this client's
+   */
+  record Posting(String reference, String asset, BigDecimal amount) {}
+
+  /** An instruction that has no outcome yet, and the ticket that it gave or took. */
+  record Open(String client, String reference, InstructionStatus status, @Nullable String ticket) {}
+
+  String ledger();
+
+  String client();
+
+  /** At or under this account, which need not exist. Null is the whole ledger. */
+  Holdings holdings(@Nullable String top) throws IOException;
+
+  /** Oldest first, from one snapshot. They add up to the account's balances. */
+  List<Posting> postings(String account) throws IOException;
+
+  /** Those that name this account, or with null all. */
+  List<Open> instructions(@Nullable String account) throws IOException;
+
+  /** The references of this client's that wait for a second person. */
+  List<String> unapproved();
+
+  List<CorporateAction> corporateActions();
+
+  List<ItemResult<OpenAccount>> open(List<String> accounts);
+
+  List<ItemResult<Receipt>> move(List<MoveRequest> moves);
+
+  List<ItemResult<Receipt>> instruct(List<InstructionRequest> instructions);
+
+  void cancel(String reference);
+}
