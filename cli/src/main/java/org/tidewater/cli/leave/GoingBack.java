@@ -1,13 +1,11 @@
 package org.tidewater.cli.leave;
 
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -29,7 +27,7 @@ record GoingBack(Books old, Polling patience) {
         old.postings(account).stream()
             .collect(groupingBy(Posting::asset, TreeMap::new, Collectors.toList()))
             .forEach((_, ofAsset) -> shares.addAll(stillHere(ofAsset)));
-        out.handOut(shares, Leaving.owners(old.holdings(null)), UnaryOperator.identity());
+        var _ = out.handOut(shares, old, UnaryOperator.identity());
       }
     }
     return old.holdings(Transit.OUT).positions().stream()
@@ -46,13 +44,9 @@ record GoingBack(Books old, Polling patience) {
       start = balance.signum() == 0 ? at + 1 : start;
     }
     List<Posting> since = ofAsset.subList(start, ofAsset.size());
-    Set<String> done =
+    boolean hasPaidElse =
         since.stream()
-            .filter(one -> one.amount().signum() < 0)
-            .map(Transit::handedOutBy)
-            .collect(toSet());
-    return done.contains("")
-        ? List.of()
-        : Transit.gathered(since).stream().filter(one -> !done.contains(one.id())).toList();
+            .anyMatch(one -> one.amount().signum() < 0 && Transit.handedOutBy(one).isEmpty());
+    return hasPaidElse ? List.of() : Transit.gathered(since);
   }
 }

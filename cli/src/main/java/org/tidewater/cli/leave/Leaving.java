@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.CorporateAction;
 import org.tidewater.api.json.ErrorCode;
@@ -149,18 +148,15 @@ final class Leaving {
   /** An asset's shares have all arrived once the old transit account holds none of it. */
   private void spread() throws IOException {
     List<Posting> sent = old.postings(out.account());
-    Set<String> underWay = Transit.assetsHeldAfter(sent);
-    Set<String> done =
-        Stream.concat(sent.stream(), next.postings(in.account()).stream())
-            .map(Transit::handedOutBy)
-            .collect(toSet());
-    List<Share> due =
+    Set<String> underWay = Transit.sums(sent).keySet();
+    Set<String> returned = sent.stream().map(Transit::handedOutBy).collect(toSet());
+    List<Share> arrived =
         Transit.gathered(sent).stream()
-            .filter(one -> !underWay.contains(one.asset()) && !done.contains(one.id()))
+            .filter(one -> !underWay.contains(one.asset()) && !returned.contains(one.id()))
             .toList();
-    if (!due.isEmpty()) {
-      in.handOut(due, owners(old.holdings(null)), Leaving::placeOf);
-      progress.accept("spread " + due.size() + " positions at " + next.ledger());
+    int count = in.handOut(arrived, old, Leaving::placeOf);
+    if (count > 0) {
+      progress.accept("spread " + count + " positions at " + next.ledger());
     }
   }
 
@@ -247,14 +243,10 @@ final class Leaving {
   }
 
   private static List<String> toOpen(Holdings all) {
-    return owners(all).stream()
-        .filter(one -> !LEDGERS_OWN.matcher(one).matches())
+    return all.accounts().stream()
+        .filter(one -> isOwner(one) && !LEDGERS_OWN.matcher(one).matches())
         .map(Leaving::placeOf)
         .toList();
-  }
-
-  static List<String> owners(Holdings all) {
-    return all.accounts().stream().filter(Leaving::isOwner).toList();
   }
 
   private static boolean isOwner(String account) {

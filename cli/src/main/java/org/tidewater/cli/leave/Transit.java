@@ -1,6 +1,8 @@
 package org.tidewater.cli.leave;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -9,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -39,8 +41,6 @@ record Transit(Books books, String account) {
   private static final Pattern SHARE =
       Pattern.compile("(" + MARK + "[^/]+/[^/]+/([^/]+))(?<try>/\\d+)?");
 
-  private static final int MOST_TRIES = 100;
-
   /** The ledger remembers these for good, so no copy of a move that got one can act. */
   private static final Set<ErrorCode> SPENT =
       Set.of(ErrorCode.NOT_APPROVED, ErrorCode.INSUFFICIENT_BALANCE, ErrorCode.UNKNOWN_ACCOUNT);
@@ -51,7 +51,11 @@ record Transit(Books books, String account) {
    * @param id that move's reference
    * @param alias of that account, whose path may be too long for a reference
    */
-  record Share(String id, String alias, String asset, BigDecimal amount) {}
+  record Share(String id, String alias, String asset, BigDecimal amount) {
+    MoveRequest move(String suffix, String from, String to) {
+      return new MoveRequest(id + suffix, from, to, asset, amount.toPlainString());
+    }
+  }
 
   static Transit out(Books old, Books next) {
     return new Transit(old, String.join("/", OUT, next.ledger(), old.client(), next.client()));
@@ -96,61 +100,68 @@ record Transit(Books books, String account) {
   }
 
   /**
-   * Moves each share to its account, at most once. A try follows another only once that is refused
-   * for good, so every run comes to the same reference.
+   * Moves each share to its account, unless that has been done. A try follows another only once that
+   * is refused for good, so every run comes to the same reference. Returns how many were left.
    *
-   * @param owners the old ledger's accounts
-   * @param place gives an owner's account in these books
+   * @param place gives the account in these books for one of the old ledger's
    */
-  void handOut(List<Share> shares, List<String> owners, UnaryOperator<String> place)
-      throws IOException {
-    Map<String, String> byAlias = owners.stream().collect(toMap(Aliases::of, place));
-    open(books, shares.stream().map(one -> byAlias.get(one.alias())).distinct().toList());
+  int handOut(List<Share> shares, Books old, UnaryOperator<String> place) throws IOException {
+    List<Share> due = stillDue(shares);
+    if (due.isEmpty()) {
+      return 0;
+    }
+    Map<String, String> byAlias =
+        old.holdings(null).accounts().stream().collect(toMap(Aliases::of, place));
+    Function<Share, String> owner = one -> requireNonNull(byAlias.get(one.alias()));
+    open(books, due.stream().map(owner).distinct().toList());
     Answers answers = new Answers(books);
-    List<Share> left = shares;
-    for (int number = 1; !left.isEmpty(); number++) {
-      if (number > MOST_TRIES) {
-        throw new IOException(books.ledger() + " keeps refusing moves out of " + account);
-      }
-      requireFunds(left);
+    int number = 1;
+    for (List<Share> left = due; !left.isEmpty(); number++) {
+      List<Share> refused = new ArrayList<>();
       String suffix = "/" + number;
       List<MoveRequest> moves =
-          left.stream()
-              .map(one ->
-                  new MoveRequest(
-                      one.id() + suffix,
-                      account,
-                      byAlias.get(one.alias()),
-                      one.asset(),
-                      one.amount().toPlainString()))
-              .toList();
-      List<Share> again = new ArrayList<>();
+          left.stream().map(one -> one.move(suffix, account, owner.apply(one))).toList();
       var results = books.move(moves);
       for (int at = 0; at < results.size(); at++) {
         ApiError error = results.get(at).error();
         if (error != null && SPENT.contains(error.code())) {
-          again.add(left.get(at));
+          refused.add(left.get(at));
         } else {
           answers.note("for a move to " + moves.get(at).to(), error);
         }
       }
-      left = again;
+      left = stillDue(refused);
     }
     answers.requireDone();
+    return due.size();
   }
 
-  /** Otherwise the first accounts would be paid in full, and the last not at all. */
-  private void requireFunds(List<Share> shares) throws IOException {
-    Map<String, BigDecimal> lacking = new TreeMap<>();
-    shares.forEach(one -> lacking.merge(one.asset(), one.amount(), BigDecimal::add));
-    balances().forEach((asset, held) -> lacking.merge(asset, held.negate(), BigDecimal::add));
-    for (var one : lacking.entrySet()) {
-      if (one.getValue().signum() > 0) {
+  /** It throws unless all of them can be paid, or the first would be and the last would not. */
+  private List<Share> stillDue(List<Share> shares) throws IOException {
+    if (shares.isEmpty()) {
+      return shares;
+    }
+    for (Books.Open one : books.instructions(account)) {
+      if (!one.reference().startsWith(MARK)) {
         throw new IOException(
-            "%s at %s lacks %s %s of what it owes the accounts; its statement shows why"
-                .formatted(account, books.ledger(), one.getValue().toPlainString(), one.getKey()));
+            "the instruction %s of the client %s at %s names %s; cancel it"
+                .formatted(one.reference(), one.client(), books.ledger(), account));
       }
     }
+    List<Posting> postings = books.postings(account);
+    Set<String> done = postings.stream().map(Transit::handedOutBy).collect(toSet());
+    List<Share> due = shares.stream().filter(one -> !done.contains(one.id())).toList();
+    Map<String, BigDecimal> spare = sums(postings);
+    due.forEach(one -> spare.merge(one.asset(), one.amount().negate(), BigDecimal::add));
+    for (var one : spare.entrySet()) {
+      if (one.getValue().signum() < 0) {
+        throw new IOException(
+            "%s at %s lacks %s %s of what it owes the accounts; its statement shows why"
+                .formatted(
+                    account, books.ledger(), one.getValue().abs().toPlainString(), one.getKey()));
+      }
+    }
+    return due;
   }
 
   static void open(Books books, List<String> accounts) throws IOException {
@@ -162,10 +173,11 @@ record Transit(Books books, String account) {
     answers.requireDone();
   }
 
-  static Set<String> assetsHeldAfter(List<Posting> postings) {
+  /** By asset, without those that come to zero. */
+  static Map<String, BigDecimal> sums(List<Posting> postings) {
     Map<String, BigDecimal> sums = new TreeMap<>();
     postings.forEach(one -> sums.merge(one.asset(), one.amount(), BigDecimal::add));
     sums.values().removeIf(sum -> sum.signum() == 0);
-    return new TreeSet<>(sums.keySet());
+    return sums;
   }
 }

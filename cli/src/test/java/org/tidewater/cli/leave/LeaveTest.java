@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -30,6 +29,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.api.client.BalanceRequest;
 import org.tidewater.api.json.Approval;
+import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.CorporateAction.Status;
 import org.tidewater.api.json.ItemResult;
@@ -123,13 +123,28 @@ class LeaveTest {
 
   @Test
   @Order(2)
-  void theCommandAndALeaderAreKilledInEachHalf() throws Exception {
+  void theCommandAndBothLeadersAreKilledOnTheWay() throws Exception {
     EXPECTED.putAll(positions(CEDAR));
     positions(ALDER).forEach((key, held) -> EXPECTED.merge(key, held, BigDecimal::add));
 
-    killOnce(() -> holds(ALDER, "leave-transit"), ALDER);
-    assertThat(holds(ALDER, "funds") || holds(ALDER, "leave-transit")).isTrue();
-    killOnce(() -> holds(CEDAR, "funds"), CEDAR);
+    ProcessHandle first = startLeaving();
+    await("it gathers", () -> held(ALDER, "leave-transit") > 0 || !first.isAlive());
+    first.destroyForcibly();
+    first.onExit().join();
+
+    long gathered = held(ALDER, "leave-transit");
+    ProcessHandle second = startLeaving();
+    await("it goes on", () -> held(ALDER, "leave-transit") != gathered || !second.isAlive());
+    NodeProcess oldLeader = killLeader(ALDER);
+    await("it spreads", () -> held(CEDAR, "funds") > 0 || !second.isAlive());
+    second.destroyForcibly();
+    NodeProcess newLeader = killLeader(CEDAR);
+    System.out.printf(
+        "killed with %d units gathered, and with %d spread and %d not%n",
+        gathered, held(CEDAR, "funds"), held(CEDAR, "leave-transit"));
+    oldLeader.start();
+    newLeader.start();
+    live.awaitWhole();
 
     assertThat(live.fail(leave)).contains("div-1 is yet to be paid").doesNotContain("holds");
     assertThat(positions(CEDAR)).isEqualTo(EXPECTED);
@@ -212,21 +227,22 @@ class LeaveTest {
     live.succeed("drain --ledger harbor-custody --wait=60");
   }
 
-  /** Starts the command, and kills that ledger's leader and then the command. */
-  private static void killOnce(BooleanSupplier moment, LedgerName ledger) throws Exception {
-    terminal.type(
-        "./tidewater leave --ledger alder --to cedar/clients/cedar.json >run.log 2>&1 & run=$!");
-    await("the moment has come", moment);
-    terminal.type("kill -STOP $run || true");
+  private static ProcessHandle startLeaving() throws IOException {
+    String pid =
+        terminal.type(
+            "./tidewater leave --timeout 60 --ledger alder --to cedar/clients/cedar.json >>run.log 2>&1 & disown; echo $!");
+    return ProcessHandle.of(Long.parseLong(pid.strip())).orElseThrow();
+  }
+
+  private static NodeProcess killLeader(LedgerName ledger) {
     NodeProcess leader =
         live.network().processesOf(ledger).get(live.client(ledger).status(false).join().leader());
     leader.kill();
-    terminal.type("kill -KILL $run || true; wait $run || true");
-    leader.start();
-    live.awaitWhole();
+    return leader;
   }
 
-  private static boolean holds(LedgerName ledger, String group) {
+  /** The units of all assets in a group. */
+  private static long held(LedgerName ledger, String group) {
     return live.client(ledger)
         .balances(BalanceRequest.TOTALS.withLevels(1).asItStands())
         .join()
@@ -234,7 +250,8 @@ class LeaveTest {
         .stream()
         .filter(one -> one.account().equals(group))
         .flatMap(one -> one.holdings().stream())
-        .anyMatch(one -> one.balanceUnits() > 0);
+        .mapToLong(BalancePage.Holding::balanceUnits)
+        .sum();
   }
 
   private static void decideAll(LedgerName ledger, String verb) throws IOException {

@@ -1,6 +1,7 @@
 package org.tidewater.cli.leave;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.tidewater.cli.leave.BareNetwork.MAIN;
 
@@ -196,20 +197,12 @@ class LeavingTest {
   void aSecondRunMayStartAtAnyStepOfTheFirst() throws IOException {
     for (int step = 0; step < 120; step++) {
       House house = new House(2);
-      house.atStep(step, () -> leaveOrStop(house));
-      leaveOrStop(house);
+      house.atStep(step, () -> assertThatNoException().isThrownBy(house::leave));
+      house.leave();
       house.net.atEachStep = () -> {};
 
       assertThat(house.leave()).as("at step %d", step).isEmpty();
       house.assertMoved();
-    }
-  }
-
-  private static void leaveOrStop(House house) {
-    try {
-      house.leave();
-    } catch (IOException e) {
-      assertThat(e).hasMessageContaining("lacks");
     }
   }
 
