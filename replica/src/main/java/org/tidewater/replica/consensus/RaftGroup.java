@@ -163,7 +163,8 @@ public final class RaftGroup {
                   hasClient(),
                   currency.isAssured(),
                   stolen,
-                  successors.busyPercent()));
+                  successors.busyPercent(),
+                  successors.grantedPercent()));
     }
   }
 
@@ -227,7 +228,7 @@ public final class RaftGroup {
     if (leading != null) {
       leading.follower(peer).forgetAnswers();
       leading.follower(peer).coldUntilMillis = now() + COLD_MILLIS;
-      leading.follower(peer).copyFromMillis = 0;
+      leading.follower(peer).copyTurn.skip();
       leading.follower(peer).probeFrom(Math.min(itsLastIndex, log.lastIndex()) + 1);
       attend(peer);
     }
@@ -295,13 +296,15 @@ public final class RaftGroup {
   /** Asks a follower to stand for election, if it holds the whole log. Returns whether it does. */
   boolean invite(int peer, boolean byOperator) {
     attend(peer);
-    // Over a slow link the invitation follows the entries, since their answer would come too late.
-    boolean level =
-        leading != null
-            && (soundings.isLate(peer)
-                    ? leading.follower(peer).next - 1
-                    : leading.follower(peer).match)
-                == log.lastIndex();
+    if (leading == null) {
+      return false;
+    }
+    // From a slow link or loop the invitation follows the entries, whose answer would be too late.
+    Progress follower = leading.follower(peer);
+    boolean hurries =
+        soundings.isLate(peer)
+            || (successors.isStarved() && !follower.passage.isPending(follower.match));
+    boolean level = (hurries ? follower.next - 1 : follower.match) == log.lastIndex();
     if (level) {
       context.peers().send(peer, new PeerMessage.Invitation(term(), byOperator));
     }
@@ -344,6 +347,11 @@ public final class RaftGroup {
   /** How much later than usual any answer may be, since this host is full or keeps stalling. */
   public int leewayMillis(long nowMillis) {
     return context.stalls().slackMillis() + context.stalls().learntMillis(nowMillis);
+  }
+
+  /** Whether its machine has no time to spare. */
+  public boolean isCrowded() {
+    return context.isCrowded();
   }
 
   /** Whether a leader has work ahead, so that its followers should soon notice its silence. */

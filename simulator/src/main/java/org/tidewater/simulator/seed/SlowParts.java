@@ -56,9 +56,15 @@ public final class SlowParts {
 
   void run() {
     List<LedgerName> all = List.copyOf(cluster.topology().names());
-    run(
+    SlowPart part =
         dice.unless(
-            Draw.SLOW_KEEPER, SlowPart.KEEPERS_THIN_LINK, dice.pick(List.of(SlowPart.values()))),
+            Draw.SLOW_KEEPER, SlowPart.KEEPERS_THIN_LINK, dice.pick(List.of(SlowPart.values())));
+    // Only where leaders are listed does one go by how its loop fares for a processor.
+    if (part == SlowPart.PROCESSOR && dice.fork("listed").nextBoolean()) {
+      cluster.machines().forEach(machine -> machine.listLeaders(List.of(0, 1)));
+    }
+    run(
+        part,
         (int) dice.anyScale(dice.unless(Draw.SLOW_KEEPER, 100, 10), 1_000),
         dice.nextBoolean() ? all : List.of(dice.pick(all)),
         dice.percent(70));
