@@ -3,7 +3,9 @@ package org.tidewater.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -12,6 +14,7 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.fault.Fault;
 
@@ -67,6 +70,31 @@ class ClosureTest {
     sim.finish();
     assertThat(accepted.isSettled()).isTrue();
     assertThat(late.maker().refusal()).contains(Refusal.DRAINING);
+  }
+
+  /** Alice has no cash until her sale settles. */
+  @Test
+  void aClosingThatRacesAPaymentEitherStopsItOrIsRefused() {
+    Set<Boolean> seen = new HashSet<>();
+    for (int millis = 0; millis < 500; millis = 2 * millis + 1) {
+      Simulation race = Scripts.funded();
+      LedgerName bank = race.ledger("alice-bank");
+      LedgerName alice = race.ledger("alice");
+      Deal trade = Scripts.sell(race);
+      race.runFor(millis);
+      List<Result> results = new ArrayList<>();
+      var close = new Command.CloseChild(alice, Revision.FIRST);
+      race.clients().submit(bank, List.of(close), results::addAll);
+      race.runUntil("the operator is answered", () -> !results.isEmpty());
+      race.faults().cutPower(bank).heal();
+      race.finish();
+
+      boolean isClosed = results.getFirst().equals(Result.DONE);
+      assertThat(race.cluster().books(bank).closures().hasLeft(alice)).isEqualTo(isClosed);
+      assertThat(trade.isSettled()).isEqualTo(!isClosed);
+      seen.add(isClosed);
+    }
+    assertThat(seen).hasSize(2);
   }
 
   private void restrict(String ledger, String child, boolean closed) {

@@ -35,7 +35,7 @@ import org.tidewater.api.json.Statement;
 import org.tidewater.ledger.command.AccountPath;
 
 /** Reaches a ledger through its API. */
-record RemoteBooks(LedgerClient api, @Override String client) implements Books {
+record RemoteBooks(LedgerClient api, String client) implements Books {
   /** A call gives up on what is put off once its timeout has passed, so none may be long. */
   private static final int ITEMS_A_CALL = 10_000;
 
