@@ -139,9 +139,6 @@ class LeaveTest {
     await("it spreads", () -> held(CEDAR, "funds") > 0 || !second.isAlive());
     second.destroyForcibly();
     NodeProcess newLeader = killLeader(CEDAR);
-    System.out.printf(
-        "killed with %d units gathered, and with %d spread and %d not%n",
-        gathered, held(CEDAR, "funds"), held(CEDAR, "leave-transit"));
     oldLeader.start();
     newLeader.start();
     live.awaitWhole();
