@@ -74,7 +74,8 @@ final class BareNetwork {
   /** Every write that a {@link #books} has begun to send, whether or not it arrived. */
   final List<Runnable> copies = new ArrayList<>();
 
-  boolean isCutOff;
+  /** Until then, nothing that the new ledger sends arrives. */
+  long cutOffUntilMillis;
 
   private final Map<String, Ledger> ledgers = new LinkedHashMap<>();
   private final Random secrets = new Random(1);
@@ -136,7 +137,7 @@ final class BareNetwork {
         if (ledger.nextTimerMillis() <= nowMillis) {
           apply(name, new Command.Tick());
         }
-        if (nowMillis % HOP_MILLIS == 0 && !(isCutOff && name.equals("new"))) {
+        if (nowMillis % HOP_MILLIS == 0 && !(nowMillis < cutOffUntilMillis && name.equals("new"))) {
           ledger.links().all().forEach(link -> deliver(name, link));
         }
       });

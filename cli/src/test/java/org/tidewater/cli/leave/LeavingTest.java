@@ -75,7 +75,7 @@ class LeavingTest {
     }
 
     void leaveWhileCutOff() {
-    net.isCutOff = true;
+    net.cutOffUntilMillis = Long.MAX_VALUE;
     Polling none = new Polling(Duration.ZERO);
     assertThatThrownBy(
             new Leaving(old, next, "cut", net::now, none, _ -> {})::carryOut)
@@ -154,6 +154,8 @@ class LeavingTest {
     House house = new House(accounts);
     house.net.pass(firstWordMillis - instructedMillis[0] + startMillis - house.net.nowMillis);
     house.net.outside.clear();
+    // So that the command has to wait, and the pace of its reads shows.
+    house.net.cutOffUntilMillis = firstWordMillis + 3_000;
     assertThat(house.leave()).isEmpty();
     house.net.pass(firstWordMillis + 60_000 - house.net.nowMillis);
     List<String> heard = List.copyOf(house.net.outside);
@@ -258,7 +260,7 @@ class LeavingTest {
       assertThat(house.old.holdings(null).positions()).isEqualTo(house.before);
     }
 
-    house.net.isCutOff = false;
+    house.net.cutOffUntilMillis = 0;
     house.net.pass(20_000);
     assertThat(house.leave()).isEmpty();
     house.assertMoved();
@@ -293,7 +295,7 @@ class LeavingTest {
     Transit in = Transit.in(house.old, house.next);
     Books stranger = house.net.books("new", "stranger");
     house.leaveWhileCutOff();
-    house.net.isCutOff = false;
+    house.net.cutOffUntilMillis = 0;
     house.net.pass(30_000);
     house.move(stranger, in.account(), "empty", CASH, 1);
 
