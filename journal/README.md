@@ -95,6 +95,7 @@ was first written down there, from a run on that code or on code shortly before 
 | [Leaders that stay, and a paced return](steady-leaders.md) | When should a busy ledger change leader, and why is a lost site still slow? |
 | [Three sites, by name](three-sites.md) | What the full network holds on separate machines, and what losing a site costs |
 | [Membership](membership.md) | How do children join, machines move and keys change, with nobody in charge? |
+| [Leaving a custodian](leaving.md) | How does an institution change its parents without showing its split, and survive a crash on the way? |
 | [Overlapping the sync](overlapping-the-sync.md) | Which frames may leave before the sync, and how is the collector sized? |
 | [Where the speed stops](speed.md) | What did fewer loops, more machines and overlapped applying gain? |
 | [The speed of 0.1.0](speed-of-0.1.md) | What did the first release hold on one machine? |

@@ -70,6 +70,5 @@ All were accepted, and every other trade settled. So a plain upload can still pu
 
 | Step | Design | Needs |
 |---|---|---|
-| Leaving a custodian | One block transfer for each asset, under references that follow from the asset, so that the command can be run again. A block has at most 1,000 allocations, so first move a larger holding into one transit account. Then closing an empty child | The ledger, for the closing |
 | Matching on cum or ex, and on the transaction type | [Refused today](stated-terms.md), unless waived. The order now keeps both. `NOMC` must match too, once claims are raised | A level of the notes and of tickets |
 | Pools and descriptions in JSON requests | Answers have them, but only a sese.023 can state them | Only `server` |

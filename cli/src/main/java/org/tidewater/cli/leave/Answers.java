@@ -7,16 +7,16 @@ import org.tidewater.api.json.ErrorCode;
 
 /** Sums up what a ledger has said to many requests. */
 final class Answers {
-  private final Books books;
+  private final LedgerAccess books;
   private long unapproved;
   private @Nullable String failure;
 
-  Answers(Books books) {
+  Answers(LedgerAccess books) {
     this.books = books;
   }
 
   /** Asking again would give the second person everything twice. */
-  static void requireNoneUnapproved(Books books) throws IOException {
+  static void requireNoneUnapproved(LedgerAccess books) throws IOException {
     Answers answers = new Answers(books);
     answers.unapproved =
         books.unapproved().stream().filter(one -> one.startsWith(Transit.MARK)).count();

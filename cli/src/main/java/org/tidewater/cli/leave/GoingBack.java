@@ -9,12 +9,12 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import org.tidewater.cli.leave.Books.Posting;
+import org.tidewater.cli.leave.LedgerAccess.Posting;
 import org.tidewater.cli.leave.Transit.Share;
 import org.tidewater.cli.local.Polling;
 
 /** Returns what has been gathered, and has not left, to its accounts. It needs no other ledger. */
-record GoingBack(Books old, Polling patience) {
+record GoingBack(LedgerAccess old, Polling patience) {
   /** Returns what is still in transit afterwards. */
   List<String> carryOut() throws IOException {
     for (String account : old.holdings(Transit.OUT).accounts()) {

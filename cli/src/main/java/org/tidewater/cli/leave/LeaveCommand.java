@@ -76,7 +76,7 @@ public final class LeaveCommand extends LedgerCommand {
     if (goesBack) {
       var _ = requireServing(old);
       return report(
-          new GoingBack(RemoteBooks.of(old), patience).carryOut(),
+          new GoingBack(ApiAccess.of(old), patience).carryOut(),
           "nothing is in transit at " + old.ledger());
     }
     ClientProfile profile = ClientProfile.read(requireNonNull(to));
@@ -91,8 +91,8 @@ public final class LeaveCommand extends LedgerCommand {
       String run = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
       Leaving leaving =
           new Leaving(
-              RemoteBooks.of(old),
-              RemoteBooks.of(next),
+              ApiAccess.of(old),
+              ApiAccess.of(next),
               run,
               InstantSource.system(),
               patience,

@@ -17,10 +17,10 @@ import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.CorporateAction;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.MoveRequest;
-import org.tidewater.cli.leave.Books.Holdings;
-import org.tidewater.cli.leave.Books.Open;
-import org.tidewater.cli.leave.Books.Position;
-import org.tidewater.cli.leave.Books.Posting;
+import org.tidewater.cli.leave.LedgerAccess.Holdings;
+import org.tidewater.cli.leave.LedgerAccess.Open;
+import org.tidewater.cli.leave.LedgerAccess.Position;
+import org.tidewater.cli.leave.LedgerAccess.Posting;
 import org.tidewater.cli.leave.Transit.Share;
 import org.tidewater.cli.local.Polling;
 
@@ -47,8 +47,8 @@ final class Leaving {
 
   private static final Pattern INCOME = Pattern.compile("corporate-actions(-\\d+)?/income");
 
-  private final Books old;
-  private final Books next;
+  private final LedgerAccess old;
+  private final LedgerAccess next;
   private final Transit out;
   private final Transit in;
   private final Transfers transfers;
@@ -58,8 +58,8 @@ final class Leaving {
 
   /** {@code run} is random, and makes this run's references differ from any other's. */
   Leaving(
-      Books old,
-      Books next,
+      LedgerAccess old,
+      LedgerAccess next,
       String run,
       InstantSource clock,
       Polling patience,
@@ -229,7 +229,7 @@ final class Leaving {
         .formatted(old.ledger(), open.size(), open.getFirst().reference(), open.getFirst().client());
   }
 
-  private static String ofAnotherMove(Position one, Books at) {
+  private static String ofAnotherMove(Position one, LedgerAccess at) {
     return "%s at %s; finish that move first, with the ledger and the two clients that its name ends in"
         .formatted(one, at.ledger());
   }

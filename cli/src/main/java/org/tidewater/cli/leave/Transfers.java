@@ -19,7 +19,7 @@ import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.ItemResult;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.api.text.Times;
-import org.tidewater.cli.leave.Books.Open;
+import org.tidewater.cli.leave.LedgerAccess.Open;
 import org.tidewater.cli.local.Polling;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Tree;

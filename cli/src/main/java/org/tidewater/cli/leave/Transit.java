@@ -19,8 +19,8 @@ import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.ItemResult;
 import org.tidewater.api.json.MoveRequest;
-import org.tidewater.cli.leave.Books.Position;
-import org.tidewater.cli.leave.Books.Posting;
+import org.tidewater.cli.leave.LedgerAccess.Position;
+import org.tidewater.cli.leave.LedgerAccess.Posting;
 import org.tidewater.files.iso.Aliases;
 
 /**
@@ -30,7 +30,7 @@ import org.tidewater.files.iso.Aliases;
  * <p>Only the move that hands a share out must act at most once, and a reference ensures that only
  * for one client. So both accounts are named after both clients.
  */
-record Transit(Books books, String account) {
+record Transit(LedgerAccess books, String account) {
   static final String GROUP = "leave-transit/";
   static final String OUT = GROUP + "out";
   static final String IN = GROUP + "in";
@@ -57,11 +57,11 @@ record Transit(Books books, String account) {
     }
   }
 
-  static Transit out(Books old, Books next) {
+  static Transit out(LedgerAccess old, LedgerAccess next) {
     return new Transit(old, String.join("/", OUT, next.ledger(), old.client(), next.client()));
   }
 
-  static Transit in(Books old, Books next) {
+  static Transit in(LedgerAccess old, LedgerAccess next) {
     return new Transit(next, String.join("/", IN, old.ledger(), old.client(), next.client()));
   }
 
@@ -105,7 +105,7 @@ record Transit(Books books, String account) {
    *
    * @param place gives the account in these books for one of the old ledger's
    */
-  int handOut(List<Share> shares, Books old, UnaryOperator<String> place) throws IOException {
+  int handOut(List<Share> shares, LedgerAccess old, UnaryOperator<String> place) throws IOException {
     List<Share> due = stillDue(shares);
     if (due.isEmpty()) {
       return 0;
@@ -141,7 +141,7 @@ record Transit(Books books, String account) {
     if (shares.isEmpty()) {
       return shares;
     }
-    for (Books.Open one : books.instructions(account)) {
+    for (LedgerAccess.Open one : books.instructions(account)) {
       if (!one.reference().startsWith(MARK)) {
         throw new IOException(
             "the instruction %s of the client %s at %s names %s; cancel it"
@@ -164,7 +164,7 @@ record Transit(Books books, String account) {
     return due;
   }
 
-  static void open(Books books, List<String> accounts) throws IOException {
+  static void open(LedgerAccess books, List<String> accounts) throws IOException {
     Answers answers = new Answers(books);
     List<? extends ItemResult<?>> results = books.open(accounts);
     for (int at = 0; at < results.size(); at++) {

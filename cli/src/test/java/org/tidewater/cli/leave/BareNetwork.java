@@ -183,7 +183,7 @@ final class BareNetwork {
   }
 
   /** One client's calls. */
-  final class Client implements Books {
+  final class Client implements LedgerAccess {
     private final String name;
     private final ClientId client;
 
@@ -265,7 +265,7 @@ final class BareNetwork {
       List<Open> all = new ArrayList<>();
       for (var row : fresh().allOpenInstructions(query, nowMillis).get().rows()) {
         InstructionState state = InstructionViews.state(row.client(), row.instruction(), nowMillis);
-        all.add(RemoteBooks.summary(state));
+        all.add(ApiAccess.summary(state));
       }
       pass(HOP_MILLIS);
       return all;

@@ -270,7 +270,7 @@ class LeaveTest {
   }
 
   private static List<String> seenBy(LedgerName parent, LedgerName child) throws IOException {
-    return RemoteBooks.of(live.client(parent)).postings("@" + child).stream()
+    return ApiAccess.of(live.client(parent)).postings("@" + child).stream()
         .map(one -> one.amount().toPlainString())
         .toList();
   }

@@ -18,8 +18,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.ItemResult;
 import org.tidewater.api.json.MoveRequest;
-import org.tidewater.cli.leave.Books.Position;
-import org.tidewater.cli.leave.Books.Posting;
+import org.tidewater.cli.leave.LedgerAccess.Position;
+import org.tidewater.cli.leave.LedgerAccess.Posting;
 import org.tidewater.cli.local.Polling;
 import org.tidewater.network.holding.Instruments;
 import org.tidewater.protocol.value.Asset;
@@ -47,8 +47,8 @@ class LeavingTest {
   /** An institution with its totals split unevenly among some accounts. */
   private static final class House {
     final BareNetwork net = new BareNetwork();
-    final Books old = net.books("old", "operator");
-    final Books next = net.books("new", "operator");
+    final LedgerAccess old = net.books("old", "operator");
+    final LedgerAccess next = net.books("new", "operator");
     final List<Position> before;
     private int runs;
 
@@ -64,7 +64,7 @@ class LeavingTest {
       before = old.holdings(null).positions();
     }
 
-    void move(Books at, String from, String to, Asset asset, long units) {
+    void move(LedgerAccess at, String from, String to, Asset asset, long units) {
       String reference = "by-hand-" + net.nowMillis;
       at.move(List.of(MoveRequest.of(reference, from, to, asset, units)))
           .forEach(ItemResult::orThrow);
@@ -213,7 +213,7 @@ class LeavingTest {
     int moved = 0;
     for (int step = 0; step < 60; step++) {
       House house = new House(2);
-      Books desk = house.net.books("old", "desk");
+      LedgerAccess desk = house.net.books("old", "desk");
       List<Position> expected = new ArrayList<>(house.before);
       house.atStep(
           step,
@@ -237,7 +237,7 @@ class LeavingTest {
   @Test
   void anOpenInstructionStopsItBeforeAnythingChanges() throws IOException {
     House house = new House(2);
-    Books desk = house.net.books("old", "desk");
+    LedgerAccess desk = house.net.books("old", "desk");
     var receipt = InstructionRequest.receive("awaited", house.net.now().plusSeconds(600));
     desk.instruct(List.of(receipt.leg(CASH, 5, MAIN).build()));
 
@@ -274,7 +274,7 @@ class LeavingTest {
         break;
       }
       house.net.pass(5_000);
-      Books other = house.net.books("new", "other");
+      LedgerAccess other = house.net.books("new", "other");
       try {
         if (new Leaving(house.old, other, "x", house.net::now, PATIENCE, _ -> {})
             .carryOut()
@@ -293,7 +293,7 @@ class LeavingTest {
   void ifSomebodyTakesFromTransitNoAccountIsPaidUntilItIsBack() throws IOException {
     House house = new House(2);
     Transit in = Transit.in(house.old, house.next);
-    Books stranger = house.net.books("new", "stranger");
+    LedgerAccess stranger = house.net.books("new", "stranger");
     house.leaveWhileCutOff();
     house.net.cutOffUntilMillis = 0;
     house.net.pass(30_000);

@@ -13,7 +13,7 @@ import org.tidewater.api.json.OpenAccount;
 import org.tidewater.api.json.Receipt;
 
 /** The old ledger or the new one, as one client of its operator's sees it. Every read is fresh. */
-interface Books {
+interface LedgerAccess {
   /** A balance that is not zero. */
   record Position(String account, String asset, BigDecimal amount) {
     @Override

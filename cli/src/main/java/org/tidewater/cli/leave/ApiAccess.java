@@ -35,12 +35,12 @@ import org.tidewater.api.json.Statement;
 import org.tidewater.ledger.command.AccountPath;
 
 /** Reaches a ledger through its API. */
-record RemoteBooks(LedgerClient api, String client) implements Books {
+record ApiAccess(LedgerClient api, String client) implements LedgerAccess {
   /** A call gives up on what is put off once its timeout has passed, so none may be long. */
   private static final int ITEMS_A_CALL = 10_000;
 
-  static RemoteBooks of(LedgerClient api) {
-    return new RemoteBooks(api, api.credentials().whoAmI().join().client());
+  static ApiAccess of(LedgerClient api) {
+    return new ApiAccess(api, api.credentials().whoAmI().join().client());
   }
 
   @Override
@@ -101,7 +101,7 @@ record RemoteBooks(LedgerClient api, String client) implements Books {
   public List<Open> instructions(@Nullable String account) throws IOException {
     var filter = new InstructionFilter(Set.of(), account, null, null, null);
     return api.snapshots().instructions(filter).instructions().stream()
-        .map(RemoteBooks::summary)
+        .map(ApiAccess::summary)
         .toList();
   }
 
