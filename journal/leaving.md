@@ -43,6 +43,10 @@ The funds in transit were first checked by a read of the balance, after the stat
 
 One thing is left. A run that follows a crash spreads what has arrived before it sends the rest. That adds to a gap which the crash has made unknown anyway.
 
+## What it costs
+
+One run moved 100,004 positions in two assets in 33 s, and a second run found nothing to do in 10 s. That was 23 processes on three cores of a busy machine, with both roots, the custodian and the bank on 0.5.0. The command holds all positions and both statements in its heap.
+
 ## Dividends
 
 Proceeds follow the account that held the security at the record time. If that is a transit account, they have no owner. The command could share them out, but the two ledgers' clocks and the transfer's cut-off decide where each share was. It keeps an hour clear of record times instead, and reports such cash if a stopped move gets any.

@@ -56,7 +56,8 @@ record ApiAccess(LedgerClient api, String client) implements LedgerAccess {
           api.snapshots()
               .balances(BalanceRequest.TOTALS.withAccount(top).withLevels(AccountPath.MAX_SEGMENTS));
     } catch (CompletionException e) {
-      if (!hasCode(e, ErrorCode.UNKNOWN_ACCOUNT)) {
+      ApiError error = ApiException.errorOf(e);
+      if (error == null || error.code() != ErrorCode.UNKNOWN_ACCOUNT) {
         throw e;
       }
       return Holdings.NONE;
@@ -128,18 +129,11 @@ record ApiAccess(LedgerClient api, String client) implements LedgerAccess {
   public List<CorporateAction> corporateActions() {
     List<CorporateAction> all = new ArrayList<>();
     String cursor = null;
-    try {
-      do {
-        CorporateAction.Page page = api.corporateActions().list(cursor, Consistency.FRESH).join();
-        all.addAll(page.actions());
-        cursor = page.next();
-      } while (cursor != null);
-    } catch (CompletionException e) {
-      // It is paid what it has missed once it upgrades, and nothing here could show what that is.
-      throw hasCode(e, ErrorCode.NOT_FOUND)
-          ? new IllegalStateException(ledger() + " runs an earlier release; upgrade it first")
-          : e;
-    }
+    do {
+      CorporateAction.Page page = api.corporateActions().list(cursor, Consistency.FRESH).join();
+      all.addAll(page.actions());
+      cursor = page.next();
+    } while (cursor != null);
     return all;
   }
 
@@ -174,10 +168,5 @@ record ApiAccess(LedgerClient api, String client) implements LedgerAccess {
       goesOn = some.stream().noneMatch(one -> one.error() != null && one.error().retry());
     }
     return all;
-  }
-
-  private static boolean hasCode(CompletionException failure, ErrorCode code) {
-    ApiError error = ApiException.errorOf(failure);
-    return error != null && error.code() == code;
   }
 }
