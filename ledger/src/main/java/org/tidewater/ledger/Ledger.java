@@ -584,7 +584,11 @@ public final class Ledger implements StateMachine {
         tallies.stream().mapToInt(Relay.Tally::overdue).sum(),
         parts.trees.matching(),
         parts.links.all().stream().mapToLong(Link::backlog).sum(),
-        parts.links.all().stream().filter(Link::isStalled).map(Link::neighbour).filter(name -> !closures().hasLeft(name)).toList(),
+        parts.links.all().stream()
+            .filter(Link::isStalled)
+            .map(Link::neighbour)
+            .filter(name -> !closures().hasLeft(name))
+            .toList(),
         alarms,
         tallies.stream().mapToLong(Relay.Tally::settled).sum(),
         tallies.stream().mapToLong(Relay.Tally::refunded).sum(),

@@ -1,15 +1,14 @@
 package org.tidewater.ledger;
 
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.ledger.command.Refusal;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.RunningDigest;
@@ -37,6 +36,7 @@ import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.trade.Parties;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 
 /** A ledger's parts, wired together. Every role has the same, and some stay empty. */
@@ -77,7 +77,8 @@ final class Parts {
     roster = new Roster(config, links, (tree, child) -> trees.addChild(tree, links.get(child)));
     gazette = new Gazette(context, links, child -> roster.hasChild(Tree.SECURITIES, child));
     recovery = new Recovery(context, links, trees, roster, () -> counterparties.count() > 0);
-    Restrictions restrictions = new Restrictions(context, links, recovery, trees::withdrawExpects, this::whyNotEmpty);
+    Restrictions restrictions =
+        new Restrictions(context, links, recovery, trees::withdrawExpects, this::whyNotEmpty);
     suspense = new Suspense(context, book);
     rebuild = new Rebuild(context, links, book, recovery, suspense, new PartsInRebuild(this));
     parties =

@@ -54,7 +54,8 @@ record ApiAccess(LedgerClient api, String client) implements LedgerAccess {
     try {
       page =
           api.snapshots()
-              .balances(BalanceRequest.TOTALS.withAccount(top).withLevels(AccountPath.MAX_SEGMENTS));
+              .balances(
+                  BalanceRequest.TOTALS.withAccount(top).withLevels(AccountPath.MAX_SEGMENTS));
     } catch (CompletionException e) {
       ApiError error = ApiException.errorOf(e);
       if (error == null || error.code() != ErrorCode.UNKNOWN_ACCOUNT) {
@@ -107,7 +108,8 @@ record ApiAccess(LedgerClient api, String client) implements LedgerAccess {
   }
 
   static Open summary(InstructionState one) {
-    String ticket = one.ticket() != null ? one.ticket() : requireNonNull(one.instruction()).ticket();
+    String ticket =
+        one.ticket() != null ? one.ticket() : requireNonNull(one.instruction()).ticket();
     return new Open(one.client(), one.reference(), one.status(), ticket);
   }
 

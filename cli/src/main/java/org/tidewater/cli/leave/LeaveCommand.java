@@ -116,7 +116,8 @@ public final class LeaveCommand extends LedgerCommand {
 
   private void requireInstitution(Condition ledger) throws IOException {
     if (ledger.funds() == null) {
-      throw new IOException(ledger.ledger() + " is not an institution's ledger, or has yet to be upgraded");
+      throw new IOException(
+          ledger.ledger() + " is not an institution's ledger, or has yet to be upgraded");
     }
     boolean isFund = ledger.links().stream().filter(link -> link.suspended() == null).count() == 1;
     if (isFund && !disclosesFund) {

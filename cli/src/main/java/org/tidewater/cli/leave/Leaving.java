@@ -84,7 +84,8 @@ final class Leaving {
     }
     gather();
     // A deadline that was fixed any sooner would tell the parents how long gathering took.
-    int sent = transfers.send(run, clock.instant().plus(TIME_TO_SETTLE).truncatedTo(ChronoUnit.SECONDS));
+    int sent =
+        transfers.send(run, clock.instant().plus(TIME_TO_SETTLE).truncatedTo(ChronoUnit.SECONDS));
     if (sent > 0) {
       progress.accept("instructed one transfer for each asset, " + sent + " in all");
       spread();
@@ -123,7 +124,9 @@ final class Leaving {
         return;
       } else if (pass > MOST_GATHERINGS) {
         throw new IOException(
-            "the balances at " + old.ledger() + " keep changing; stop its desks, and run this again");
+            "the balances at "
+                + old.ledger()
+                + " keep changing; stop its desks, and run this again");
       }
       String thisPass = run + "-" + pass;
       move(held.stream().map(one -> out.gathering(one, thisPass)).toList());
@@ -181,7 +184,8 @@ final class Leaving {
   private void requireNothingElsewhere(Holdings all) throws IOException {
     for (Position one : all.positions()) {
       if (one.account().startsWith("@")) {
-        throw new IOException(one + " at " + old.ledger() + "; a fund's ledger must be emptied first");
+        throw new IOException(
+            one + " at " + old.ledger() + "; a fund's ledger must be emptied first");
       } else if (one.account().startsWith(Transit.GROUP) && !one.account().equals(out.account())) {
         throw new IOException(ofAnotherMove(one, old));
       }
@@ -226,7 +230,8 @@ final class Leaving {
 
   private String describe(List<Open> open) {
     return "%s has %d open instructions, such as %s of the client %s; let them settle, or cancel them"
-        .formatted(old.ledger(), open.size(), open.getFirst().reference(), open.getFirst().client());
+        .formatted(
+            old.ledger(), open.size(), open.getFirst().reference(), open.getFirst().client());
   }
 
   private static String ofAnotherMove(Position one, LedgerAccess at) {

@@ -100,12 +100,13 @@ record Transit(LedgerAccess books, String account) {
   }
 
   /**
-   * Moves each share to its account, unless that has been done. A try follows another only once that
-   * is refused for good, so every run comes to the same reference. Returns how many were left.
+   * Moves each share to its account, unless that has been done. A try follows another only once
+   * that is refused for good, so every run comes to the same reference. Returns how many were left.
    *
    * @param place gives the account in these books for one of the old ledger's
    */
-  int handOut(List<Share> shares, LedgerAccess old, UnaryOperator<String> place) throws IOException {
+  int handOut(List<Share> shares, LedgerAccess old, UnaryOperator<String> place)
+      throws IOException {
     List<Share> due = stillDue(shares);
     if (due.isEmpty()) {
       return 0;

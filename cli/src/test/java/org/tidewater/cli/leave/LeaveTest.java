@@ -103,7 +103,8 @@ class LeaveTest {
   void itDoesNotBeginUnlessAllIsQuiet() throws Exception {
     Map<String, BigDecimal> before = positions(ALDER);
     terminal.follow(Manual.read(PAGE).under("Prepare"));
-    assertThat(live.fail("close --ledger harbor-custody --child alder")).contains("child_not_empty");
+    assertThat(live.fail("close --ledger harbor-custody --child alder"))
+        .contains("child_not_empty");
     assertThat(live.fail(leave.replace("cedar.json", "alder.json"))).contains("is to be left");
     assertThat(live.fail(leave.replace("cedar.json", "granite-bank.json")))
         .contains("not an institution");
@@ -115,7 +116,8 @@ class LeaveTest {
     live.succeed(
         "corporate-action announce div-1 --ledger meridian --currency USD --paying-ledger cedar --rate 0.0037 --record-date 30s --isin "
             + SHARES);
-    await("it is heard", () -> live.succeed("corporate-action list --ledger alder").contains("div"));
+    await(
+        "it is heard", () -> live.succeed("corporate-action list --ledger alder").contains("div"));
     assertThat(live.fail(leave)).contains("the record time of div-1");
     await("it is recorded", () -> dividendAt(ALDER) == Status.RECORDED);
     assertThat(positions(ALDER)).isEqualTo(before);
@@ -240,7 +242,8 @@ class LeaveTest {
 
   /** The units of all assets in a group. */
   private static long held(LedgerName ledger, String group) {
-    return live.client(ledger)
+    return live
+        .client(ledger)
         .balances(BalanceRequest.TOTALS.withLevels(1).asItStands())
         .join()
         .accounts()
@@ -282,8 +285,8 @@ class LeaveTest {
     for (var account : page.accounts()) {
       account.holdings().stream()
           .filter(one -> account.leaf() && one.balanceUnits() != 0)
-          .forEach(one ->
-              all.put(account.account() + " " + one.asset(), new BigDecimal(one.balance())));
+          .forEach(
+              one -> all.put(account.account() + " " + one.asset(), new BigDecimal(one.balance())));
     }
     return all;
   }

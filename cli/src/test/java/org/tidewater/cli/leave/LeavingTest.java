@@ -75,11 +75,10 @@ class LeavingTest {
     }
 
     void leaveWhileCutOff() {
-    net.cutOffUntilMillis = Long.MAX_VALUE;
-    Polling none = new Polling(Duration.ZERO);
-    assertThatThrownBy(
-            new Leaving(old, next, "cut", net::now, none, _ -> {})::carryOut)
-        .hasMessageContaining("3 of the transfers have yet to end");
+      net.cutOffUntilMillis = Long.MAX_VALUE;
+      Polling none = new Polling(Duration.ZERO);
+      assertThatThrownBy(new Leaving(old, next, "cut", net::now, none, _ -> {})::carryOut)
+          .hasMessageContaining("3 of the transfers have yet to end");
     }
 
     /** Does that once, just before the step of this number. */

@@ -34,7 +34,10 @@ final class RiskMetrics {
     page.flag("draining", closures.isDraining());
     page.gauge(
         "suspended.children",
-        ledger.links().all().stream().map(Link::neighbour).filter(child -> closures.isSuspended(child) && !closures.hasLeft(child)).count());
+        ledger.links().all().stream()
+            .map(Link::neighbour)
+            .filter(child -> closures.isSuspended(child) && !closures.hasLeft(child))
+            .count());
   }
 
   static void addMemory(Scrape page, LedgerReader ledger) {
