@@ -2,10 +2,13 @@ package org.tidewater.ledger;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.RunningDigest;
@@ -33,6 +36,7 @@ import org.tidewater.ledger.tape.Extent;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.trade.Parties;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 
 /** A ledger's parts, wired together. Every role has the same, and some stay empty. */
@@ -73,7 +77,8 @@ final class Parts {
     roster = new Roster(config, links, (tree, child) -> trees.addChild(tree, links.get(child)));
     gazette = new Gazette(context, links, child -> roster.hasChild(Tree.SECURITIES, child));
     recovery = new Recovery(context, links, trees, roster, () -> counterparties.count() > 0);
-    Restrictions restrictions = new Restrictions(context, links, recovery, trees::withdrawExpects);
+    Restrictions restrictions =
+        new Restrictions(context, links, recovery, trees::withdrawExpects, this::whyNotEmpty);
     suspense = new Suspense(context, book);
     rebuild = new Rebuild(context, links, book, recovery, suspense, new PartsInRebuild(this));
     parties =
@@ -104,6 +109,16 @@ final class Parts {
   /** Whether it, or a ledger below it, has a card's door open and takes work. */
   private boolean tradesByName() {
     return counterparties.mailbox().size() > 0 && !context.closures().isDraining();
+  }
+
+  private @Nullable Refusal whyNotEmpty(LedgerName child) {
+    if (trees.holdsAnything(child)) {
+      return Refusal.CHILD_HOLDS;
+    } else if (trees.hasOpenRecords(child)) {
+      return Refusal.CHILD_HAS_WORK;
+    }
+    boolean isInDoubt = rebuild.whyUnreadable(AccountPath.omnibusOf(child), _ -> true) != null;
+    return isInDoubt || actions.owes(child) ? Refusal.CHILD_IS_OWED : null;
   }
 
   long usedBytes() {
