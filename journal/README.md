@@ -118,6 +118,7 @@ To begin, read [who decides a trade](who-decides-a-trade.md), [the keeper](keepe
 | [Lost files](lost-files.md) | How does a running process notice that its files are gone, without slowing a commit? |
 | [Processes and connections](processes-and-connections.md) | Who does a certificate speak for, and how are 2,001 replicas packed? |
 | [Membership](membership.md) | How do children join, machines move and keys change, with nobody in charge? |
+| [Leaving a custodian](leaving.md) | How does an institution change its parents without showing its split, and survive a crash on the way? |
 
 ## Keepers and starts
 
