@@ -132,11 +132,15 @@ final class ClientCalls {
 
   <T> void readFresh(
       Set<Tree> trees, Scope scope, Function<LedgerReader, T> query, Consumer<Answer<T>> done) {
+    readUnconfirmed(trees, scope, query, onceConfirmed(Failure.NOT_FRESH, done));
+  }
+
+  <T> void readUnconfirmed(
+      Set<Tree> trees, Scope scope, Function<LedgerReader, T> query, Consumer<Answer<T>> done) {
     wake.run();
     member.noteClient();
-    Consumer<Answer<T>> gate = onceConfirmed(Failure.NOT_FRESH, done);
     Consumer<Answer<Long>> held =
-        barrier -> loop.later().accept(() -> runAfter(barrier, query, gate));
+        barrier -> loop.later().accept(() -> runAfter(barrier, query, done));
     Failure failure = whyNotServing();
     if (failure == null) {
       reads.add(trees, scope, loop.nowMillis() + Replica.TIMEOUT_MILLIS, held);

@@ -66,6 +66,12 @@ public interface Replica {
       Set<Tree> trees, Scope scope, Function<LedgerReader, T> query, Consumer<Answer<T>> done);
 
   /**
+   * Says when the books here have become as fresh as {@link #readFresh} needs. That tells nothing of
+   * them, so it does not wait as {@link #whenConfirmed} does, and whatever is then read still must.
+   */
+  void awaitFresh(Set<Tree> trees, Consumer<Answer<Boolean>> done);
+
+  /**
    * The time that a majority's clocks have reached, as far as this replica has heard. Answers go by
    * it, since this machine's clock may be the one wrong one.
    */

@@ -60,6 +60,11 @@ final class ServedReplica implements Replica, Shipper.Owner {
   }
 
   @Override
+  public void awaitFresh(Set<Tree> trees, Consumer<Answer<Boolean>> done) {
+    clients.readUnconfirmed(trees, Scope.NETWORK, _ -> true, done);
+  }
+
+  @Override
   public <T> Answer<T> readAsItStands(Function<LedgerReader, T> query) {
     return clients.readAsItStands(query);
   }

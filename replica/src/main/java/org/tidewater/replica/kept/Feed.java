@@ -33,6 +33,9 @@ public final class Feed {
 
   private static final int MOST_LEEWAY_MILLIS = 500;
 
+  /** Every turn of a starved host is late, so only so many may excuse one silence. */
+  private static final int MOST_REPRIEVES = 2;
+
   /** A keeper that is silent for so long, behind a carrier that answers, is sent to directly. */
   private static final int PASSAGE_MILLIS = 50;
 
@@ -106,6 +109,7 @@ public final class Feed {
 
   private long neededMillis = NEVER;
   private long dueMillis = NEVER;
+  private int reprieves;
 
   /** Where this host is slow too, giving the keeper up would only add to the work. */
   private int leewayMillis;
@@ -261,6 +265,7 @@ public final class Feed {
     tripMillis = owedMillis == NEVER ? tripMillis : nowMillis - owedMillis;
     owedMillis = NEVER;
     neededMillis = NEVER;
+    reprieves = 0;
   }
 
   private void fail(Obstacle why) {
@@ -270,9 +275,9 @@ public final class Feed {
 
   /** Sends what is due, and returns when more will be. */
   public long step(long nowMillis) {
-    if (nowMillis - RETRY_MILLIS > dueMillis) {
+    if (nowMillis - RETRY_MILLIS > dueMillis && owedMillis != NEVER && reprieves++ < MOST_REPRIEVES) {
       // This host was the one that stalled, and the answer may be waiting to be read.
-      owedMillis = owedMillis == NEVER ? NEVER : nowMillis;
+      owedMillis = nowMillis;
       neededMillis = neededMillis == NEVER ? NEVER : nowMillis;
     }
     if (stage == Stage.SURVEYING) {

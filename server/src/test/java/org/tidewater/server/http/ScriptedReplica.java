@@ -207,6 +207,11 @@ final class ScriptedReplica implements Replica {
   }
 
   @Override
+  public void awaitFresh(Set<Tree> trees, Consumer<Answer<Boolean>> done) {
+    readFresh(trees, _ -> true, done);
+  }
+
+  @Override
   public void whenConfirmed(Consumer<Boolean> done) {
     if (unconfirmed) {
       awaitingConfirmation.add(done);

@@ -61,9 +61,8 @@ public final class ReadEndpoints {
     // Books only move on, so they are still fresh when the read's turn comes.
     caller
         .replica()
-        .readFresh(
+        .awaitFresh(
             trees,
-            _ -> true,
             reply.onAnswer(_ -> {
               reply.awaitConfirmation();
               asItStands(caller, query, reply, next);
