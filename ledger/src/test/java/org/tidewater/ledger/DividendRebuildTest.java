@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.audit.Auditor;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Command;
@@ -257,6 +258,7 @@ class DividendRebuildTest extends ActionFixture {
     assertThat(dividends()).containsEntry("alpha main", 277L);
     assertThat(omnibus("M", "payer2", voucher())).isZero();
     assertThat(net.ledgers.get("M").rebuild().suspense().size()).isEqualTo(2);
+    assertThat(new Auditor(net.ledgers.get("M").export(), List.of()).findings().failed()).isEmpty();
     net.restoreTwin("M");
   }
 
