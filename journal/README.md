@@ -225,6 +225,9 @@ To begin, read [who decides a trade](who-decides-a-trade.md), [the keeper](keepe
 | [Placing for a lost site](placement.md) | Where do replicas and keepers go, so that either near site can be lost? |
 | [A leader sends its log once](log-sent-once.md) | How does a root get past the limit of its link? |
 | [Leaders that stay, and a paced return](steady-leaders.md) | When should a busy ledger change leader, and why is a lost site still slow? |
+| [A starved leader leaves](starved-leaders.md) | How does a leader tell that it is short of a processor, without starting herds? |
+| [A site returns as fast as there is room](return-of-a-site.md) | Why did the waits stay long for a minute after a site came back? |
+| [The round trips without a near site](round-trips-without-a-site.md) | Does a trade then wait for any round trip that no promise needs? |
 
 ## Each release's figures
 

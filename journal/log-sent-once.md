@@ -22,7 +22,7 @@ The cash root's leader sent every entry three times, and its bases too: about 1,
 - **It starts by the count of neighbours' messages,** and not of bytes. The way that entries take shows in their timing, and bytes would show local work.
 - **The leader passes a late carrier by,** and sends what is unanswered itself. So a follower that fails costs the keeper tens of milliseconds, and not its cover.
 - **With two replicas left,** the one follower carries for the keeper and sends the bases.
-- **A keeper of 0.5.0** answers whoever sent to it, so the carrier forwards its answers. A follower of 0.5.0 is never a carrier. The first was run only against the simulator's stand-in for that keeper.
+- **A keeper of 0.5.0** answers whoever sent to it, so the carrier forwards its answers. A follower of 0.5.0 is never a carrier.
 
 ## What it gained
 
@@ -35,6 +35,11 @@ The cash root's leader sent every entry three times, and its bases too: about 1,
 | 128 machines: the best five seconds | 85,000 a second | 117,000 |
 
 `root-load` ran once each way on four full cores, at 8,000 a second before and 22,400 after. The step in which passing began showed 662. The second run on 128 machines had other changes too, so only the link's figure is this one's own.
+
+## Beside real keepers of 0.5.0
+
+0.5.0 provisioned and started five ledgers, with a process for each replica and keeper. Their `logBytes` was so small that hubs passed their logs on from 64 messages a second. Every operator upgraded, and the keepers went on running 0.5.0.
+7,200 trades then ran with every check held, no election and no ledger uncovered. The cash root's leader sent its keeper 0.2 MB, and its followers sent 5.3 MB. We then wiped all three disks of the bank, and of the depository. Each came back from its old keeper with the same balances. This was one run, by hand.
 
 ## What went wrong
 

@@ -49,7 +49,6 @@ With five real ledgers on four full cores, packets fell by 30% and wakings by 24
 
 ## Left to do
 
-- **Staying put has a price.** In the third run a root kept its lead on a machine that lost 56% of its time, and stalled everybody for 15 s. Stolen time is read every 5 s and must last for 6 to 24 s more. A leader should leave at once when its own work queues, and its follower's does not.
-- A keeper that has been away is sent its ledger's history again, unpaced.
+- **Staying put had a price.** In the third run a root kept its lead on a machine that lost 56% of its time, and stalled everybody for 15 s. [A starved leader now leaves](starved-leaders.md), and [the return is quicker](return-of-a-site.md).
 - Keepers take about an eighth of all processor time, with three threads to wake for each sync.
-- Small leaves and their keepers run at a niceness of 5. [No gain has been measured](where-the-time-goes.md), and it may starve them further on a robbed machine.
+- Small leaves and their keepers ran at a niceness of 5. [No gain was measured](where-the-time-goes.md), and it starved them further, so it is gone.

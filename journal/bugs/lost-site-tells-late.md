@@ -7,7 +7,17 @@ An earlier run told 754 late, on a machine that had too little room for a distan
 
 ## Cause
 
-It is not known. The run's outcomes were not kept, so we cannot say whether they were booked late or only heard late.
+Three causes were found and mended. Each needs a new leader that is short of processor time.
+
+1. **It kept its lead.** With one site gone nobody can depose a leader, and a handover had to end within less than one of its turns. [It now leaves](../starved-leaders.md) (`StarvedLeaderTest`).
+2. **It could not give up a keeper that was lost with the site.** A late turn began the wait for the keeper again, since the answer might lie unread, and every turn was late. With turns of 400 ms that took 10.4 s, and now takes 3.2 s. On 128 machines the two late ledgers were among the three slowest to uncover.
+3. **Its client's stream could not begin.** That takes a fresh read, which waited for one tag to prove the books fresh and for another to show them, all within 4 s. It then failed and began again. It now waits for one. `LostWithItsKeeperTest` shows the last two.
+
+The second and third apply only where the keeper was lost too, as in the run with 142. In the run with 231 both keepers were alive.
+
+## The search
+
+The first run's outcomes were not kept, so we cannot say whether they were booked late or only heard late.
 
 - The five that were printed seem to have been told in one instant, about 8 s after the cut. So this was a stall, and not a queue.
 - That ledger's lead left the lost site in the very moment of the cut. Its custodian elected a new leader 0.4 s later, and its keeper was lost too.
@@ -20,9 +30,9 @@ On 128 machines at 60,000 a second it [happened again](../steady-leaders.md): 14
 The next such run, with leaders spread evenly, told nobody late. The one after that, at `2754d6d7a`, [told 231 late](../where-the-time-goes.md#at-2754d6d7a), some by over 5 s.
 The five that were printed were at two institutions whose new leaders shared one machine. It was full, and lost 30 to 48% of its time to other tenants. Their turns took up to 1.2 s. One gave up its lead after 7 s, and the other's only follower was as starved as it was.
 
-## Test
+## What did not show it
 
-None shows it. `LostSiteTest` cuts off every leader and keeper in the simulator, at seven moments of a handover. All its trades settle within 1.6 s, so the stall may lie in what the simulator lacks: sockets, the event stream or the load.
+`LostSiteTest` cuts off every leader and keeper in the simulator, at seven moments of a handover. All its trades settle within 1.6 s, so the stall may lie in what the simulator lacks: sockets, the event stream or the load.
 We also drew 447 simulated cuts of a site that held a mix of leaders, followers and keepers, each within 120 ms of a handover, with bookmarks on. Every trade settled within 3.9 s of the cut, and the stall was 8 s.
 Reading the stream, the Java client and the connections between peers found no wait of that length.
 
