@@ -66,8 +66,9 @@ public interface Replica {
       Set<Tree> trees, Scope scope, Function<LedgerReader, T> query, Consumer<Answer<T>> done);
 
   /**
-   * Says when the books here have become as fresh as {@link #readFresh} needs. That tells nothing of
-   * them, so it does not wait as {@link #whenConfirmed} does, and whatever is then read still must.
+   * Says when the books here have become as fresh as {@link #readFresh} needs. That tells nothing
+   * of them, so it does not wait as {@link #whenConfirmed} does, and whatever is then read still
+   * must.
    */
   void awaitFresh(Set<Tree> trees, Consumer<Answer<Boolean>> done);
 

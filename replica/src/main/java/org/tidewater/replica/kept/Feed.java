@@ -275,7 +275,9 @@ public final class Feed {
 
   /** Sends what is due, and returns when more will be. */
   public long step(long nowMillis) {
-    if (nowMillis - RETRY_MILLIS > dueMillis && owedMillis != NEVER && reprieves++ < MOST_REPRIEVES) {
+    if (nowMillis - RETRY_MILLIS > dueMillis
+        && owedMillis != NEVER
+        && reprieves++ < MOST_REPRIEVES) {
       // This host was the one that stalled, and the answer may be waiting to be read.
       owedMillis = nowMillis;
       neededMillis = neededMillis == NEVER ? NEVER : nowMillis;
