@@ -159,7 +159,9 @@ final class LoadModel {
   /** Of every hundred purchases by name, so many are for a cent more than their sales. */
   int buyersWhoRoundUp;
 
-  /** Of every hundred sides by name, so many first come at any time of their term, as retries do. */
+  /**
+   * Of every hundred sides by name, so many first come at any time of their term, as retries do.
+   */
   int lateSides;
 
   /** How many sales with no buyer their ledgers have taken. */
@@ -347,7 +349,8 @@ final class LoadModel {
     boolean lacksId = buyersWithNoId > 0 && random.nextInt(100) < buyersWithNoId;
     ByName id = new ByName(hasCommonIds ? new CommonId("t" + byReference.size()) : null, 0, 0, 0);
     String buyer = trade.buyer.isEmpty() ? trade.seller.equals("i0") ? "i1" : "i0" : trade.buyer;
-    sendSoon(trade.seller, unsent(trade, sale.named(new PartyNames(null, new PartyName(buyer), id))));
+    sendSoon(
+        trade.seller, unsent(trade, sale.named(new PartyNames(null, new PartyName(buyer), id))));
     if (!trade.buyer.isEmpty()) {
       Order.Settle purchase =
           new Order.Settle(
@@ -370,7 +373,8 @@ final class LoadModel {
 
   private void sendSoon(String ledger, Unsent side) {
     if (lateSides > 0 && random.nextInt(100) < lateSides) {
-      late.computeIfAbsent(now() + random.nextLong(termMillis - LAST_RETRY_MILLIS), _ -> new ArrayList<>())
+      late.computeIfAbsent(
+              now() + random.nextLong(termMillis - LAST_RETRY_MILLIS), _ -> new ArrayList<>())
           .add(() -> unsent.get(ledger).add(side));
     } else {
       unsent.get(ledger).add(side);

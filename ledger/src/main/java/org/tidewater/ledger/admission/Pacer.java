@@ -210,7 +210,8 @@ public final class Pacer {
             Ranks.of(order),
             // Until one has gone to try the route, its lag may be that of an outage which is over.
             window.tries(nowMillis) + ahead.trades() > 0 ? lagMillis : 0,
-            Math.max(Math.min(window.usualLagMillis(nowMillis), window.peakLagMillis()), comingMillis),
+            Math.max(
+                Math.min(window.usualLagMillis(nowMillis), window.peakLagMillis()), comingMillis),
             waitMillis(lane, order.deadline(), ahead, nowMillis),
             Math.max(reserveMillis, isOn ? 5 * COMMITS_A_TRADE * commitMillis / 4 : 0),
             needsNotes ? notes.get().waitMillis(order, nowMillis) : 0,
@@ -453,7 +454,11 @@ public final class Pacer {
       owedASecond = lane.line.countBefore(soonMillis) * 1_000 / withinMillis;
     }
     long ownMillis = Math.clamp(lagMillis - lane.standingMillis, 0, queueMillis);
-    lane.window.advance(nowMillis, lane.line, new Window.Reading(lagMillis, queueMillis, ownMillis, commitMillis, owedASecond, termMillis(lane)));
+    lane.window.advance(
+        nowMillis,
+        lane.line,
+        new Window.Reading(
+            lagMillis, queueMillis, ownMillis, commitMillis, owedASecond, termMillis(lane)));
   }
 
   /** The first in line has a last call, unless the queue is so long that it would only lapse. */

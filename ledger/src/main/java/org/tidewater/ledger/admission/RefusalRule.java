@@ -96,7 +96,9 @@ record RefusalRule(Ladder ladder) {
     return delayMillis + delayMillis * RANK_TIMES * side.rank() / Ranks.LIMIT;
   }
 
-  /** Whether sides with this much time are refused even with all of the slack, or nearly all are. */
+  /**
+   * Whether sides with this much time are refused even with all of the slack, or nearly all are.
+   */
   static boolean isOverload(long usualLagMillis, long waitMillis, long termMillis) {
     Evidence highest =
         new Evidence(Meeting.GUESSES, Ranks.LIMIT, 0, usualLagMillis, waitMillis, 0, 0, 0, 100);

@@ -244,7 +244,8 @@ final class Window {
     long aimMillis = yields ? stepMillis / 4 : stepMillis + slackMillis(reading.commitMillis());
     millis = Math.min(millis, Math.min(aimMillis, stepMillis));
     owed = queueMillis < 4 * stepMillis ? Math.min(owed, PARTS - 1) + owedASecond * millis : 0;
-    resize(line.size(), aimMillis, aimMillis - (yields ? reading.ownMillis() : queueMillis), millis);
+    resize(
+        line.size(), aimMillis, aimMillis - (yields ? reading.ownMillis() : queueMillis), millis);
   }
 
   /** A longer line earns more, so that the two sides of a trade wait about as long. */
@@ -262,7 +263,9 @@ final class Window {
     } else if (spareMillis < 0) {
       long overMillis = yields ? Math.min(-spareMillis, aimMillis) : aimMillis;
       size -= size * millis / (2 * stepMillis) * overMillis / aimMillis;
-    } else if (waiting > 0 && isFull() && !isQueue(usualLagMillis - Math.max(0, aimMillis - stepMillis))) {
+    } else if (waiting > 0
+        && isFull()
+        && !isQueue(usualLagMillis - Math.max(0, aimMillis - stepMillis))) {
       size = Math.max(size, Math.max(least, open) * PARTS);
       // A start makes most of its work some round trips later, so near the aim it must go gently.
       long most = (size + (yields ? 0 : 4 * FEW * PARTS)) * millis / stepMillis;

@@ -182,7 +182,8 @@ public final class Matching {
       lookAt(own, context.nowMillis());
     } else if (!seek(own, true) && !own.isOffered() && !own.hasPassedOver()) {
       // Its seller may be guessing, and goes on until this offer comes.
-      long latestMillis = context.nowMillis() + choices.spareMillis(own.deadline(), context.nowMillis());
+      long latestMillis =
+          context.nowMillis() + choices.spareMillis(own.deadline(), context.nowMillis());
       listings.setSecondLook(
           own, Math.min(secondLookMillis() + counterparties.backlogMillis(), latestMillis));
     }

@@ -163,11 +163,7 @@ public final class Parties {
     readiness = new Readiness(context, lag, allocator);
     Pacer pacer =
         new Pacer(
-            context,
-            table,
-            lag,
-            tree -> relays.apply(tree).isParentCongested(),
-            this::naming);
+            context, table, lag, tree -> relays.apply(tree).isParentCongested(), this::naming);
     gate = new StartGate(context, table, relays, pacer, driver);
     Days days = new Days(context, book, journal, timers, slot -> naming().matching().isBound(slot));
     wakeups = new Wakeups(context, table, timers, days, sweeps);

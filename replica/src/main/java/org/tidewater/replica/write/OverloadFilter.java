@@ -65,7 +65,12 @@ public final class OverloadFilter {
       BooleanSupplier awaited,
       Consumer<Answer<List<Result>>> done) {
     Pacer.Ahead ahead =
-        new Pacer.Ahead(tradesAhead, hostWait.millis(tradesAhead), queuedMillis, keptOut.floodedMillis(wallMillis), keptOut::mayHave);
+        new Pacer.Ahead(
+            tradesAhead,
+            hostWait.millis(tradesAhead),
+            queuedMillis,
+            keptOut.floodedMillis(wallMillis),
+            keptOut::mayHave);
     if (ahead.hostMillis() > Pacer.Ahead.LONG_MILLIS) {
       keptOut.flooded(wallMillis);
     }
