@@ -94,6 +94,7 @@ To begin, read [who decides a trade](who-decides-a-trade.md), [the keeper](keepe
 | [Last retries](last-retries.md) | Which accepted trades expire in an overload? |
 | [One rule for a 429](one-rule-for-a-429.md) | When is a side refused, and why did an overload feed itself? |
 | [One line, one window and one rule](one-controller.md) | Can one controller start and refuse every side, and why did an overload by name waste a third? |
+| [A backlog or an overload](backlog-or-overload.md) | Why did a lost site refuse trades that the network could carry, and expire others? |
 | [One budget of work](one-budget-of-work.md) | Why did an auction cause elections, and what bounds a host's turn? |
 | [Long pauses and fair lines](long-pauses-and-fair-lines.md) | Why did a host's budget not save the auction? |
 | [Slow syncs](slow-syncs.md) | How does a ledger tell slow disks from a queue? |

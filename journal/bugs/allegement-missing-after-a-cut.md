@@ -10,8 +10,13 @@ Every link in the network was cut for 14 s or more. Six seconds after they were 
 
 ## Cause
 
-It is not traced, and the run was not repeated. Look first at the [admission controller](../one-controller.md), which is new, and which keeps some offers quiet after a delay.
+The record shows the allegement at last, 22 s after the purchase was taken. So its guess had lasted that long.
+A window's peak lag fades at half the speed of the clock, and the pacer took any high peak for a queue. A cut of 14 s was therefore remembered as a queue for 28 s. During a queue a guess lasts half of its time, and only one guess a second may then end.
+
+## Fix
+
+A lag of over 2 s is an outage, and the peak fades from 2 s however long it was. Fixed in `7f3d8a1c`.
 
 ## Test
 
-There is none but the outside check, which draws its faults afresh.
+`OverloadByNameTest.everySaleWithNoBuyerIsAllegedWithinFifteenSecondsOfAnOutage`. After outages of 9, 14 and 19 s, the slowest allegement had taken 16 to 18 s.

@@ -15,7 +15,7 @@ Their old limits were put back, and four are not met. [A later check](../checks-
 | While the roots' link is stalled, 500 bids for absent sellers are all back in 1.5 s | In 5 s | A ledger that has settled nothing has 32 places, not 128. With 128, 600 light institutions could open 77,000 trades in a queue |
 | During a queue, a ledger that has settled nothing takes 1,000 purchases due in a minute | About 680, and the next at its first retry | It has no rate to go by, and assumes a low one |
 | In a flood the lightest seller settles a larger share than the heaviest | Where turns are long, 25% against 28% | Windows keep the shares of the first two seconds |
-| Ten seconds after a host was flooded, it takes a new sale with 3.25 s left | It refuses it, for 20 s | It no longer remembers which trades it put off, so it cannot tell a late retry from a new sale |
+| Ten seconds after a host was flooded, it takes a new sale with 3.25 s left | Mended in `7f3d8a1c` | It had not remembered which trades it put off. It now keeps a bit for each |
 
 ## Fix
 
@@ -23,4 +23,4 @@ It is open. By name, [one controller](../one-controller.md) settles 80 to 93% in
 
 ## Test
 
-These are expected to fail: `andKeepsOnlyThreeSecondsOfWorkOpen`, `andSettlesAtCapacity` and `andFavoursTheLightestSellerWhereTurnsAreLong` in `OverloadTest`, `andSoIsANewOneWithAsLittleTime` in `FloodTest`, and `andThenForOnlyASecondAndAHalf` and `norDoAThousand` in `PacingTest`.
+These are expected to fail: `andKeepsOnlyThreeSecondsOfWorkOpen`, `andSettlesAtCapacity` and `andFavoursTheLightestSellerWhereTurnsAreLong` in `OverloadTest`, and `andThenForOnlyASecondAndAHalf` and `norDoAThousand` in `PacingTest`.

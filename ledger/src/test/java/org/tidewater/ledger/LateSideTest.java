@@ -17,7 +17,6 @@ class LateSideTest extends NamedDesks {
     assertNothingIsLeft();
   }
 
-  /** By notes it would take more than a second. */
   @ParameterizedTest
   @ValueSource(strings = {"alpha", "beta"})
   void aGuessGoesOnIfItsAnswerCrossesItsWithdrawal(String first) {
@@ -35,7 +34,7 @@ class LateSideTest extends NamedDesks {
     net.pass(200);
 
     assertAll(Status.SETTLED, early, late);
-    assertThat(allegements(late.ledger)).isEmpty();
+    assertThat(net.hops).noneMatch(hop -> hop.message() instanceof Message.Note);
     talk();
   }
 

@@ -369,10 +369,16 @@ class OverloadTest {
     assertThat(unsettledAfterStalls(15_000, model -> model.buyersWhoRoundUp = 100)).isZero();
   }
 
+  @Test
+  @ExpectedToFail(value = "near-miss-expires-in-lag", withExceptions = AssertionError.class)
+  void orFourteen() {
+    assertThat(unsettledAfterStalls(14_000, model -> model.buyersWhoRoundUp = 100)).isZero();
+  }
+
   /** Of about 320. */
   @Test
   void twoThirdsOfThoseSettleAllTheSame() {
-    assertThat(unsettledAfterStalls(15_000, model -> model.buyersWhoRoundUp = 100)).isLessThan(108);
+    assertThat(unsettledAfterStalls(14_000, model -> model.buyersWhoRoundUp = 100)).isLessThan(108);
   }
 
   private static long unsettledAfterStalls(long termMillis) {
