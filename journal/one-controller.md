@@ -44,7 +44,7 @@ The best row let up to 61 accepted trades expire. At twice the capacity among 12
 Nobody was told late in these. Taking cores away did not make the old build lose a trade. A cold `medium` at fifteen times its capacity did: 37 expired, and parties were told late. The new build has not had that run.
 A draft with a shorter reserve settled 2,830 and 1,961 a second, and lost 1 and 14.
 
-The six were sent as the overload ended, between the deepest funds. From reading, they were late retries whose other sides had turned to notes. When the wake ends, thousands of vain guesses turn to notes together, and the host's turns then took 500 ms. That is not mended.
+The six were sent as the overload ended, between the deepest funds. From reading, they were late retries whose other sides had turned to notes. When the wake ends, thousands of vain guesses turn to notes together, and the host's turns then took 500 ms. [That has since been taken up](backlog-or-overload.md).
 
 ## What held back work that could be carried
 
