@@ -9,7 +9,7 @@ An earlier run told 754 late, on a machine that had too little room for a distan
 
 Three causes were found and mended. Each needs a new leader that is short of processor time.
 
-1. **It kept its lead.** With one site gone nobody can depose a leader, and a handover had to end within less than one of its turns. [It now leaves](../starved-leaders.md) (`StarvedLeaderTest`).
+1. **It kept its lead.** With one site gone nobody can depose a leader, and it left a full machine only after seconds, and for one that was under 75% busy. [It now leaves](../starved-leaders.md) (`StarvedLeaderTest`).
 2. **It could not give up a keeper that was lost with the site.** A late turn began the wait for the keeper again, since the answer might lie unread, and every turn was late. With turns of 400 ms that took 10.4 s, and now takes 3.2 s. On 128 machines the two late ledgers were among the three slowest to uncover.
 3. **Its client's stream could not begin.** That takes a fresh read, which waited for one tag to prove the books fresh and for another to show them, all within 4 s. It then failed and began again. It now waits for one. `LostWithItsKeeperTest` shows the last two.
 

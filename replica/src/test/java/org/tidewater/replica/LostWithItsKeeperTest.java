@@ -1,5 +1,7 @@
 package org.tidewater.replica;
 
+import org.tidewater.replica.config.ReplicaConfig;
+import org.tidewater.replica.config.HostConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.replica.Rig.SELLER;
 
@@ -31,6 +33,28 @@ class LostWithItsKeeperTest extends KeptNetwork {
     long tookMillis = rig.runUntil(() -> status(SELLER).state() == State.UNCOVERED);
 
     assertThat(tookMillis).isLessThan(500 + 8L * turnMillis);
+  }
+
+  @Test
+  void itHandsOverThoughEachOfItsTurnsLogsATag() {
+    for (Machine machine : rig.group(SELLER)) {
+      ReplicaConfig listed = machine.config.replicas().getFirst().ledBy(List.of(0, 1));
+      machine.config = new HostConfig(machine.config.id(), List.of(listed), Rig.SMALL);
+    }
+    restart(SELLER);
+    rig.run(20_000);
+    Machine far = rig.group(SELLER).get(2);
+    Machine starved = rig.group(SELLER).getFirst();
+    rig.runUntil(() -> starved.status().isLeader());
+    rig.group(SELLER).get(1).paused = true;
+    keeper.cutOff.add(SELLER);
+    await(SELLER, State.UNCOVERED);
+
+    starved.wantedPercent = 100;
+    starved.grantedPercent = 10;
+    starved.turnMillis = 450;
+
+    assertThat(rig.runUntil(() -> far.status().isLeader())).isLessThan(3_500);
   }
 
   /** As a stream of events begins. Each wait for a tag then takes about two seconds. */

@@ -296,15 +296,13 @@ public final class RaftGroup {
   /** Asks a follower to stand for election, if it holds the whole log. Returns whether it does. */
   boolean invite(int peer, boolean byOperator) {
     attend(peer);
-    if (leading == null) {
-      return false;
-    }
-    // From a slow link or loop the invitation follows the entries, whose answer would be too late.
-    Progress follower = leading.follower(peer);
-    boolean hurries =
-        soundings.isLate(peer)
-            || (successors.isStarved() && !follower.passage.isPending(follower.match));
-    boolean level = (hurries ? follower.next - 1 : follower.match) == log.lastIndex();
+    // Over a slow link the invitation follows the entries, since their answer would come too late.
+    boolean level =
+        leading != null
+            && (soundings.isLate(peer)
+                    ? leading.follower(peer).next - 1
+                    : leading.follower(peer).match)
+                == log.lastIndex();
     if (level) {
       context.peers().send(peer, new PeerMessage.Invitation(term(), byOperator));
     }
