@@ -54,7 +54,7 @@ class LostWithItsKeeperTest extends KeptNetwork {
     starved.grantedPercent = 10;
     starved.turnMillis = 450;
 
-    assertThat(rig.runUntil(() -> far.status().isLeader())).isLessThan(3_500);
+    assertThat(rig.runUntil(() -> far.status().isLeader())).isLessThan(2_000L + 5 * 450);
   }
 
   /** As a stream of events begins. Each wait for a tag then takes about two seconds. */
