@@ -36,6 +36,11 @@ The cash root's leader sent every entry three times, and its bases too: about 1,
 
 `root-load` ran once each way on four full cores, at 8,000 a second before and 22,400 after. The step in which passing began showed 662. The second run on 128 machines had other changes too, so only the link's figure is this one's own.
 
+## Planted bugs
+
+The simulator catches a leader that takes what it has asked a carrier to pass on for held by the keeper (`trust-the-carrier`) or by the spare (`count-what-was-passed-on`).
+It did not catch a carrier that fills in from another leader's log, in 80 seeds aimed at elections. That needs a deposed leader's head to reach a carrier whose entry has been replaced, and a spare that is still in the old term. The model and `CarrierTest` hold that rule.
+
 ## Beside real keepers of 0.5.0
 
 0.5.0 provisioned and started five ledgers, with a process for each replica and keeper. Their `logBytes` was so small that hubs passed their logs on from 64 messages a second. Every operator upgraded, and the keepers went on running 0.5.0.
