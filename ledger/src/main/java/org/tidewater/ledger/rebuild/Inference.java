@@ -228,9 +228,10 @@ final class Inference {
     // A payer learns the secret from SETTLED, and its word costs nobody else anything.
     boolean decidesAlone =
         lock.kind() == Kind.TRANSFER
-            ? role.isRoot() && isUnbooked(lock)
+            ? role.isRoot()
             : role == Role.CENTRAL_BANK && evidence.isUndecided(lock);
     return decidesAlone
+            && isUnbooked(lock)
             && lock.pays()
             && lock.item() instanceof Testimony.Posted paid
             && isPaidAsAgreed(lock)
