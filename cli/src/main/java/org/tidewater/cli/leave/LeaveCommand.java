@@ -1,16 +1,14 @@
 package org.tidewater.cli.leave;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.ClientOptions;
 import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
@@ -37,8 +35,8 @@ public final class LeaveCommand extends LedgerCommand {
   /** What {@code --json} prints. */
   private record Report(boolean done, String text, List<String> left) {}
 
-  @Option(names = "--to", paramLabel = "FILE", description = "The new ledger's profile.")
-  private @Nullable Path to;
+  @Option(names = "--to", paramLabel = "FILE", required = true, description = "The new ledger's profile.")
+  private Path to = Path.of("");
 
   @Option(names = "--dry-run", description = "Says what it would move, and changes nothing.")
   private boolean dryRun;
@@ -50,7 +48,7 @@ public final class LeaveCommand extends LedgerCommand {
 
   @Option(
       names = "--back",
-      description = "In place of --to: returns what has yet to leave to its accounts.")
+      description = "Gives up: returns what has yet to leave, and spreads what has left.")
   private boolean goesBack;
 
   @Option(
@@ -61,7 +59,6 @@ public final class LeaveCommand extends LedgerCommand {
 
   @Override
   protected void checkOptions() {
-    require(goesBack == (to == null), "give either --to, the new ledger's profile, or --back");
     requireWithin("--wait", waitSeconds, 0, Integer.MAX_VALUE);
     if (goesBack) {
       refuseIdle("with --back", "--dry-run", "--disclose-fund");
@@ -73,20 +70,20 @@ public final class LeaveCommand extends LedgerCommand {
   @Override
   protected boolean run(LedgerClient old) throws IOException {
     Polling patience = new Polling(Duration.ofSeconds(waitSeconds), Duration.ofMillis(250));
-    if (goesBack) {
-      var _ = requireServing(old);
-      return report(
-          new GoingBack(ApiAccess.of(old), patience).carryOut(),
-          "nothing is in transit at " + old.ledger());
-    }
-    ClientProfile profile = ClientProfile.read(requireNonNull(to));
+    ClientProfile profile = ClientProfile.read(to);
     require(
         !profile.ledger().equals(old.ledger())
             || Collections.disjoint(profile.addresses(), readProfile().addresses()),
         "--to is the ledger that is to be left");
+    requireInstitution(requireServing(old));
+    List<String> left = new ArrayList<>();
+    if (goesBack) {
+      // First, since the new ledger's absence may be the reason.
+      left.addAll(new GoingBack(ApiAccess.of(old), patience).carryOut());
+      note("returned what it could to the accounts at " + old.ledger());
+    }
     try (Connector connector = new Connector(1)) {
       LedgerClient next = connector.client(profile, ClientOptions.DEFAULT.withTimeout(timeout()));
-      requireInstitution(requireServing(old));
       requireInstitution(requireServing(next));
       String run = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
       Leaving leaving =
@@ -97,6 +94,10 @@ public final class LeaveCommand extends LedgerCommand {
               InstantSource.system(),
               patience,
               this::note);
+      if (goesBack) {
+        left.addAll(leaving.windUp());
+        return report(left, "nothing is in transit");
+      }
       return dryRun
           ? report(List.of(), leaving.rehearse())
           : report(
@@ -120,7 +121,7 @@ public final class LeaveCommand extends LedgerCommand {
           ledger.ledger() + " is not an institution's ledger, or has yet to be upgraded");
     }
     boolean isFund = ledger.links().stream().filter(link -> link.suspended() == null).count() == 1;
-    if (isFund && !disclosesFund) {
+    if (isFund && !disclosesFund && !goesBack) {
       throw new IOException(
           "%s is a fund's ledger, so its institution's parents would see that fund's totals; to allow that, add --disclose-fund"
               .formatted(ledger.ledger()));

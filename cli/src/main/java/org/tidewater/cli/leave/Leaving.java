@@ -3,6 +3,7 @@ package org.tidewater.cli.leave;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
@@ -11,6 +12,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.tidewater.api.json.ApiError;
@@ -76,21 +78,45 @@ final class Leaving {
 
   /** Does all that can be done now. Returns what then keeps the move from being complete. */
   List<String> carryOut() throws IOException {
-    if (out.exists()) {
-      Transit.open(next, List.of(in.account()));
-      transfers.await();
-      Answers.requireNoneUnapproved(old);
-      spread();
-    }
+    resume();
     gather();
     // A deadline that was fixed any sooner would tell the parents how long gathering took.
     int sent =
         transfers.send(run, clock.instant().plus(TIME_TO_SETTLE).truncatedTo(ChronoUnit.SECONDS));
     if (sent > 0) {
       progress.accept("instructed one transfer for each asset, " + sent + " in all");
-      spread();
+      awaitAndSpread();
     }
     return leftOver();
+  }
+
+  /** Sends nothing more, and spreads what has left already. Returns what is then in transit. */
+  List<String> windUp() throws IOException {
+    resume();
+    return leftInTransit();
+  }
+
+  private void resume() throws IOException {
+    if (out.exists()) {
+      Transit.open(next, List.of(in.account()));
+      awaitAndSpread();
+      Answers.requireNoneUnapproved(old);
+    }
+  }
+
+  /** One asset that cannot go must not keep the others from their accounts. */
+  private void awaitAndSpread() throws IOException {
+    try {
+      transfers.await();
+    } catch (IOException | UncheckedIOException stopped) {
+      try {
+        spread();
+      } catch (IOException | CompletionException also) {
+        stopped.addSuppressed(also);
+      }
+      throw stopped;
+    }
+    spread();
   }
 
   /** Changes nothing. Says what a run would move, or throws why it would not begin. */
@@ -194,7 +220,6 @@ final class Leaving {
 
   private List<String> leftOver() throws IOException {
     List<String> left = new ArrayList<>();
-    Set<String> underWay = out.balances().keySet();
     for (Position one : old.holdings(null).positions()) {
       left.add(
           "%s at %s; %s"
@@ -205,13 +230,7 @@ final class Leaving {
                       ? "only a corporate action can debit it"
                       : "run this again"));
     }
-    for (Position one : next.holdings(Transit.IN + "/" + old.ledger()).positions()) {
-      if (!one.account().equals(in.account())) {
-        left.add(ofAnotherMove(one, next));
-      } else if (!underWay.contains(one.asset())) {
-        left.add(one + " at " + next.ledger() + ", which came from no account; move it by hand");
-      }
-    }
+    left.addAll(leftInTransit());
     List<Open> open = old.instructions(null);
     if (!open.isEmpty()) {
       left.add(describe(open));
@@ -223,6 +242,19 @@ final class Leaving {
         left.add(
             "%s is yet to be paid, at %s; run this again afterwards"
                 .formatted(action.terms().id(), old.ledger()));
+      }
+    }
+    return left;
+  }
+
+  private List<String> leftInTransit() throws IOException {
+    List<String> left = new ArrayList<>();
+    Set<String> underWay = out.balances().keySet();
+    for (Position one : next.holdings(Transit.IN + "/" + old.ledger()).positions()) {
+      if (!one.account().equals(in.account())) {
+        left.add(ofAnotherMove(one, next));
+      } else if (!underWay.contains(one.asset())) {
+        left.add(one + " at " + next.ledger() + ", which came from no account; move it by hand");
       }
     }
     return left;

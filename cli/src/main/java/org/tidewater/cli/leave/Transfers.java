@@ -35,7 +35,7 @@ record Transfers(Transit out, Transit in, Polling patience) {
   /** Receipts that wait for their payers use up a ledger's room for unmatched instructions. */
   private static final int ASSETS_AT_ONCE = 500;
 
-  /** Sends all that is in transit, and waits for it. Returns the number of transfers. */
+  /** Sends all that is in transit. Returns the number of transfers. */
   int send(String run, Instant deadline) throws IOException {
     List<Map.Entry<String, BigDecimal>> all = List.copyOf(out.balances().entrySet());
     for (var some : all.stream().gather(Gatherers.windowFixed(ASSETS_AT_ONCE)).toList()) {
@@ -50,7 +50,6 @@ record Transfers(Transit out, Transit in, Polling patience) {
       }
       var _ = instruct(out, payments);
     }
-    await();
     return all.size();
   }
 

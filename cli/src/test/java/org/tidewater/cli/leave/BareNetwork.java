@@ -29,6 +29,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.posting.JournalLine;
@@ -127,6 +128,11 @@ final class BareNetwork {
     root.instruct(List.of(payment.ticket(ticket).build())).getFirst().orThrow();
     pass(1_000);
     assertThat(old.instructions(null)).isEmpty();
+  }
+
+  void suspend(String parent, String child, boolean isOn) {
+    var request = new Command.Restrict(new LedgerName(child), isOn, Revision.ANY);
+    assertThat(apply(parent, request)).isEqualTo(Result.DONE);
   }
 
   /** A message takes up to {@link #HOP_MILLIS} for each link. */

@@ -180,9 +180,9 @@ class LeaveTest {
     decideAll(ALDER, "approve");
     assertThat(live.fail(leave)).contains("at alder has 1 to approve");
     decideAll(ALDER, "reject");
-    assertThat(live.fail("leave --ledger alder --back --timeout 60")).contains(toGather);
+    assertThat(live.fail(leave + " --back")).contains(toGather);
     decideAll(ALDER, "approve");
-    live.succeed("leave --ledger alder --back");
+    live.succeed(leave + " --back");
     assertThat(positions(ALDER)).isEqualTo(proceeds);
 
     assertThat(live.fail(leave)).contains(toGather);

@@ -1,5 +1,6 @@
 package org.tidewater.cli.leave;
 
+import static java.util.stream.Collectors.partitioningBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,11 +11,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.ItemResult;
 import org.tidewater.api.json.MoveRequest;
@@ -261,6 +264,34 @@ class LeavingTest {
 
     house.net.cutOffUntilMillis = 0;
     house.net.pass(20_000);
+    assertThat(house.leave()).isEmpty();
+    house.assertMoved();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cashReachesItsAccountsThoughTheSecuritiesCannotLeave(boolean goesBack) throws IOException {
+    House house = new House(5);
+    house.net.suspend("new-custodian", "new", true);
+    house.leaveWhileCutOff();
+    house.net.cutOffUntilMillis = 0;
+    house.net.pass(30_000);
+    Map<Boolean, List<Position>> isCash =
+        house.before.stream().collect(partitioningBy(one -> one.asset().equals(CASH.code())));
+    Polling none = new Polling(Duration.ZERO);
+    Leaving again = new Leaving(house.old, house.next, "again", house.net::now, none, _ -> {});
+
+    if (goesBack) {
+      assertThat(new GoingBack(house.old, PATIENCE).carryOut()).isEmpty();
+      assertThat(again.windUp()).isEmpty();
+      assertThat(house.old.holdings(null).positions()).isEqualTo(isCash.get(false));
+      assertThat(house.next.instructions(null)).isEmpty();
+    } else {
+      assertThatThrownBy(again::carryOut).hasMessageContaining("2 of the transfers");
+    }
+    assertThat(house.next.holdings(null).positions()).isEqualTo(isCash.get(true));
+
+    house.net.suspend("new-custodian", "new", false);
     assertThat(house.leave()).isEmpty();
     house.assertMoved();
   }
