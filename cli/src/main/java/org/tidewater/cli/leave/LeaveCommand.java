@@ -35,7 +35,11 @@ public final class LeaveCommand extends LedgerCommand {
   /** What {@code --json} prints. */
   private record Report(boolean done, String text, List<String> left) {}
 
-  @Option(names = "--to", paramLabel = "FILE", required = true, description = "The new ledger's profile.")
+  @Option(
+      names = "--to",
+      paramLabel = "FILE",
+      required = true,
+      description = "The new ledger's profile.")
   private Path to = Path.of("");
 
   @Option(names = "--dry-run", description = "Says what it would move, and changes nothing.")
