@@ -24,7 +24,11 @@ class RebuildUnevenBackupsTest extends RebuildFixture {
     askAgain(lost);
 
     assertThat(net.ledgers.get("C").postings().tape().end()).isEqualTo(postings);
-    assertThat(List.of(net.balance("alpha", EURO), net.balance("gamma", SHARE))).containsExactly(400L, 40L);
-    assertThat(lost).allMatch(one -> net.ledgers.get(one).recovery().isServing() && net.ledgers.get(one).rebuild().held().isEmpty());
+    assertThat(List.of(net.balance("alpha", EURO), net.balance("gamma", SHARE)))
+        .containsExactly(400L, 40L);
+    assertThat(lost)
+        .allMatch(one ->
+            net.ledgers.get(one).recovery().isServing()
+                && net.ledgers.get(one).rebuild().held().isEmpty());
   }
 }
