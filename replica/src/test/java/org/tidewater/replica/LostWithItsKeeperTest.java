@@ -1,7 +1,5 @@
 package org.tidewater.replica;
 
-import org.tidewater.replica.config.ReplicaConfig;
-import org.tidewater.replica.config.HostConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.replica.Rig.SELLER;
 
@@ -13,6 +11,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.KeeperStatus.State;
+import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.config.ReplicaConfig;
 
 /** A site takes a replica and the keeper with it, and leaves a leader whose turns are long. */
 class LostWithItsKeeperTest extends KeptNetwork {
