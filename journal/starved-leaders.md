@@ -31,7 +31,7 @@ So this one test picks out the trouble among 2,001 loops, and it does not fire i
 
 - Every half second a loop reads how long it ran and how long it waited to. Followers report their share with each answer.
 - A leader adds up the time that it loses while starved, and leaves at 0.6 to 1.2 s, which each draws for itself. So a spike of a second moves few, and the first to leave a machine may relieve the rest.
-- It goes to the distant site only after twice that, unless the other near site is gone.
+- While the other near site is there, it goes to the distant one only after twice that, and only if it gets under 30%. The largest institution got 45% for seconds at a time, and nearly kept up.
 - A loop remembers its worst time for up to 25 s. Or it would look well as soon as it followed, and be handed the lead back.
 - An attempt may last 1.5 s. The usual 300 ms is shorter than one turn of such a leader, and if it is uncovered, each turn logs a tag that the successor lacks.
 - It applies only where `leaders` are listed. On one machine no replica is better off.

@@ -81,6 +81,19 @@ class StarvedLeaderTest {
     assertThat(far.status().term()).as(why).isEqualTo(term);
   }
 
+  @ParameterizedTest
+  @CsvSource({"20, true", "45, false"})
+  void whileBothNearSitesAnswerItGoesToTheDistantOneOnlyIfBadlyStarved(int percent, boolean goes) {
+    begin(1);
+    south.grantedPercent = percent;
+    work(3_000);
+
+    starve(north, percent, 0);
+    work(8_000);
+
+    assertThat((goes ? far : north).status().isLeader()).isTrue();
+  }
+
   @Test
   void itSitsOutSpikes() {
     begin(1);

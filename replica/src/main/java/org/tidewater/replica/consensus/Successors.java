@@ -313,9 +313,10 @@ final class Successors {
     if (lostMillis < bearableMillis) {
       return Vote.NOBODY;
     }
-    boolean mayGoFar =
-        lostMillis >= 2 * bearableMillis || !hasListedFollower(nowMillis - LOOK_MILLIS);
     int own = grantedPercent();
+    boolean mayGoFar =
+        (lostMillis >= 2 * bearableMillis && own < PINCHED_PERCENT)
+            || !hasListedFollower(nowMillis - LOOK_MILLIS);
     int leastPercent = own + 1 + Math.clamp(GRANTED_GAIN_PERCENT, own / 2, 3 * own / 2);
     return best(
         withQuickDisks(nowMillis)
