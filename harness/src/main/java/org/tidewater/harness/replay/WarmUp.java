@@ -51,6 +51,7 @@ public final class WarmUp {
   /** A trade that never settles goes on to notes and then expires within this time. */
   private static final int LONG_ROUND_MILLIS = 20_000;
 
+  private static final int SPARE_MILLIS = 2 * LONG_ROUND_MILLIS;
   private static final int FIRST_RATE = 250;
   private static final int LONG_RUN_TRADES = 500_000;
   private static final Duration LONG_ENOUGH_TO_REHEARSE = Duration.ofSeconds(40);
@@ -149,11 +150,21 @@ public final class WarmUp {
       }
     }
     if (rehearses) {
-      do {
-        var _ = keepsUp(heldRate, LONG_ROUND_MILLIS, progress);
-      } while (Instant.now().plusMillis(LONG_ROUND_MILLIS / 2).isBefore(end));
+      rehearse(heldRate, end, progress);
     }
     funding.withdraw(holdings());
+  }
+
+  /** Ledgers are wary for a while after a queue, so a round that falls behind earns one more. */
+  private void rehearse(int firstRate, Instant end, Consumer<String> progress)
+      throws InterruptedException {
+    int rate = firstRate;
+    long leftMillis;
+    do {
+      boolean keptUp = keepsUp(rate, LONG_ROUND_MILLIS, progress);
+      rate = keptUp ? rate : Math.max(FIRST_RATE, rate / 2);
+      leftMillis = Duration.between(Instant.now(), end).toMillis() + (keptUp ? 0 : SPARE_MILLIS);
+    } while (leftMillis > LONG_ROUND_MILLIS / 2);
   }
 
   private boolean keepsUp(int rate, int millis, Consumer<String> progress)

@@ -166,7 +166,10 @@ final class Scribe implements Closeable {
       left = doWave(left);
     }
     if (!ofAll.isEmpty()) {
-      sync(List.copyOf(unsynced));
+      // No answer waits for these, and every log on this disk would wait behind all at once.
+      while (!unsynced.isEmpty()) {
+        sync(unsynced.stream().limit(SYNCS_A_ROUND).toList());
+      }
       ofAll.forEach(fence -> fence.passed().complete(null));
     }
   }
