@@ -44,6 +44,8 @@ final class Scribe implements Closeable {
    */
   private static final int SYNCS_A_ROUND = 4;
 
+  private static final int OWED_SYNCS_A_ROUND = 96;
+
   /** What a waiting record takes of the heap besides its bytes. */
   private static final int RECORD_OVERHEAD_BYTES = 80;
 
@@ -76,6 +78,11 @@ final class Scribe implements Closeable {
 
   /** Files and folders, oldest change first. */
   private final SequencedSet<Path> unsynced = new LinkedHashSet<>();
+
+  /** Those that the fences of all still wait for. */
+  private final SequencedSet<Path> owed = new LinkedHashSet<>();
+
+  private final List<Task.Fence> fencesOfAll = new ArrayList<>();
 
   private volatile int stretch = 1;
   private volatile boolean diskFull;
@@ -133,9 +140,11 @@ final class Scribe implements Closeable {
         checkFolder();
         doTasks();
         sync(unsynced.stream().limit(SYNCS_A_ROUND).toList());
+        syncSomeOwed();
       }
       doTasks();
       sync(List.copyOf(unsynced));
+      syncSomeOwed();
       ended.complete(true);
     } catch (IOException | InterruptedException | RuntimeException e) {
       ended.completeExceptionally(e);
@@ -166,11 +175,22 @@ final class Scribe implements Closeable {
       left = doWave(left);
     }
     if (!ofAll.isEmpty()) {
-      // No answer waits for these, and every log on this disk would wait behind all at once.
-      while (!unsynced.isEmpty()) {
-        sync(unsynced.stream().limit(SYNCS_A_ROUND).toList());
-      }
-      ofAll.forEach(fence -> fence.passed().complete(null));
+      owed.addAll(unsynced);
+      fencesOfAll.addAll(ofAll);
+    }
+  }
+
+  /**
+   * No answer waits for a fence of all, so it is passed over several rounds. All at once, its syncs
+   * would hold up every log on this disk, and every ledger's own fence.
+   */
+  private void syncSomeOwed() throws IOException, InterruptedException {
+    for (int left = OWED_SYNCS_A_ROUND; left > 0 && !owed.isEmpty(); left -= SYNCS_A_ROUND) {
+      sync(owed.stream().limit(SYNCS_A_ROUND).toList());
+    }
+    if (owed.isEmpty()) {
+      fencesOfAll.forEach(fence -> fence.passed().complete(null));
+      fencesOfAll.clear();
     }
   }
 
@@ -243,6 +263,7 @@ final class Scribe implements Closeable {
     try {
       for (Future<Path> sync : syncs) {
         unsynced.remove(sync.get());
+        owed.remove(sync.get());
       }
     } catch (ExecutionException e) {
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -85,6 +86,27 @@ class SharedSyncsTest {
         ends.release(1_000);
       }
       fences.forEach(CompletableFuture::join);
+    }
+  }
+
+  @Test
+  void oneLedgersFenceDoesNotWaitForAFenceOfAllWhichStillSyncsEveryFile() throws Exception {
+    int ledgers = 150;
+    try (Scribe scribe = scribe()) {
+      for (int ledger = 0; ledger < ledgers; ledger++) {
+        var _ = append(scribe, "ledger-" + ledger, "log");
+      }
+      var syncedByAll = scribe.fence(folder).thenApply(_ -> Set.copyOf(begun));
+      Path first = begun.take();
+      var syncedByOne =
+          scribe.fence(append(scribe, "alder", "before").folder()).thenApply(_ -> begun.size());
+      ends.release(1_000);
+
+      assertThat(syncedByOne.join()).isLessThan(ledgers - 1);
+      assertThat(syncedByAll.join())
+          .doesNotContain(first)
+          .filteredOn(path -> path.endsWith("log"))
+          .hasSize(ledgers - 1);
     }
   }
 
