@@ -17,6 +17,7 @@ After north came back at `2754d6d7a`, the p99 stayed above 1 s for about a minut
 - **The first five seconds were handshakes.** 12,400 connections were made, two thirds of them in three seconds. The compilers took 16 more cores for that cold code, and 82 leaders changed. A spike of the workload fell in the same second.
 - **Copies cost little.** At six a second, the survivors' other threads took about one core more than in the cut.
 - **The long part was our own pacing.** Copies were spread over up to 75 s, and a leader then waited 15 to 60 s more. So the network ran as if north were still lost, while north was half idle.
+- **A replica that had copied passed for one that had just started,** whose code is cold. So its leader went on committing by way of the distant site for 15 s more. We saw that only on five real ledgers, whose p50 stayed at 430 ms for 17 s after the last copy, and then fell to 290.
 - The worst waits around the return came from [a robbed follower](starved-leaders.md#what-went-wrong), and began before it.
 
 ## What changed
@@ -26,11 +27,12 @@ After north came back at `2754d6d7a`, the p99 stayed above 1 s for about a minut
 | A hub's copy begins | Within 27 s | Within 9 s |
 | A leaf's | Within 75 s | Within 17 s |
 | Either, while its leader's machine is over 85% busy | The same | It draws again, up to the old limit |
+| Commits count on a replica that has its copy | After 15 s | After 2 s |
 | A working leader goes home | After 15 to 60 s | After 3 to 12 s, while home is under 60% busy and clearly better |
 | A run's first base, while the machine is over 85% busy | Unpaced | 4 MB a second |
 | The handshakes of a host's own calls | On its loop | On a thread of their own |
 
-`ReturnOfASiteTest` shows the first five. None has a gain of its own measured on separate machines.
+`ReturnOfASiteTest` shows all but the last. None has a gain of its own measured on separate machines.
 
 We did not spread the reconnections. A child's prompt call is also how a restored parent learns of it, and that must not wait.
 So a p99 within 1 s ten seconds after the return needs one within 1 s during the cut: the last leaders are home only after about half a minute.

@@ -40,6 +40,28 @@ class ReturnOfASiteTest {
     assertThat(took.getMax()).isBetween(took.getMin() + 5_000, 17_000L);
   }
 
+  @Test
+  void commitsCountOnANearReplicaSoonAfterItsCopy() {
+    Rig rig = Rig.alone(3);
+    Machine leader = rig.leader(Rig.CSD);
+    Machine near = rig.followers(Rig.CSD).getFirst();
+    rig.followers(Rig.CSD).getLast().turnMillis = 20;
+    rig.drop = frame -> frame.touches(near);
+    rig.run(25_000);
+    Orders.write(rig, leader, "meanwhile-", 100);
+    near.notices.clear();
+    rig.drop = _ -> false;
+    rig.runUntil(() -> near.notices.stream().anyMatch(text -> text.contains("caught up")));
+    long settledMillis = rig.nowMillis + 4_000;
+    while (rig.nowMillis < settledMillis) {
+      rig.submit(leader, Orders.open("a"));
+    }
+
+    Orders.write(rig, leader, "after-", 20);
+
+    assertThat(rig.nowMillis - settledMillis).isLessThan(20 * 15);
+  }
+
   @ParameterizedTest
   @CsvSource({"75, 40, 3000, 13000", "80, 62, 15000, 61000"})
   void aWorkingLeaderGoesHomeSoonOnlyIfThatHasAmpleRoom(

@@ -32,6 +32,9 @@ public final class RaftGroup {
   /** For this long after its start, a replica's code has yet to be compiled. */
   private static final int COLD_MILLIS = 15_000;
 
+  /** One that has only taken a copy is warm, but has the entries since then to apply. */
+  private static final int COPIED_MILLIS = 2_000;
+
   private final RaftContext context;
   private final RaftLog log;
   private final Retention retention;
@@ -222,14 +225,20 @@ public final class RaftGroup {
     propose(EntryBody.blank());
   }
 
-  /** Forgets what a follower has acknowledged, because its disk may no longer hold it. */
-  public void forget(int peer, long itsLastIndex) {
+  /**
+   * Forgets what a follower has acknowledged, because its disk may no longer hold it.
+   *
+   * @param hasStarted false if its process has only taken a copy
+   */
+  public void forget(int peer, long itsLastIndex, boolean hasStarted) {
     followerCommit.forget(peer);
     if (leading != null) {
-      leading.follower(peer).forgetAnswers();
-      leading.follower(peer).coldUntilMillis = now() + COLD_MILLIS;
-      leading.follower(peer).copyTurn.skip();
-      leading.follower(peer).probeFrom(Math.min(itsLastIndex, log.lastIndex()) + 1);
+      Progress follower = leading.follower(peer);
+      follower.forgetAnswers();
+      follower.coldUntilMillis =
+          Math.max(follower.coldUntilMillis, now() + (hasStarted ? COLD_MILLIS : COPIED_MILLIS));
+      follower.copyTurn.skip();
+      follower.probeFrom(Math.min(itsLastIndex, log.lastIndex()) + 1);
       attend(peer);
     }
   }

@@ -309,7 +309,7 @@ public final class Admission {
 
     @Override
     public void restarted(int peer, ReplicaStanding standing) {
-      raft().forget(peer, standing.last().index());
+      raft().forget(peer, standing.last().index(), !standing.voting());
       crossCheck.restarted(peer, standing.last().index());
       pact.restarted(peer);
     }
