@@ -457,8 +457,7 @@ public final class Pacer {
     lane.window.advance(
         nowMillis,
         lane.line,
-        new Window.Reading(
-            lagMillis, queueMillis, ownMillis, commitMillis, owedASecond, termMillis(lane)));
+        lagMillis, queueMillis, ownMillis, commitMillis, owedASecond, termMillis(lane));
   }
 
   /** The first in line has a last call, unless the queue is so long that it would only lapse. */

@@ -10,20 +10,6 @@ import org.tidewater.protocol.wire.ByteWriter;
  * route it limits only sides that {@link StartLine.Standing#YIELDS yield}.
  */
 final class Window {
-  /**
-   * @param queueMillis the part of the lag that less work might shorten
-   * @param ownMillis the part of that which is not distance, or other ledgers' work
-   * @param owedASecond how many that yield must start each second, if all are to start in time
-   * @param termMillis the time that the first in line had when it came
-   */
-  record Reading(
-      long lagMillis,
-      long queueMillis,
-      long ownMillis,
-      long commitMillis,
-      long owedASecond,
-      long termMillis) {}
-
   /** Every ledger has so many places besides, so that a light one is seldom held up. */
   private static final long FEW = 32;
 
@@ -211,11 +197,15 @@ final class Window {
     return Math.floorMod(millis / stepMillis, taken.length);
   }
 
-  /** Before any place is taken at this time. */
-  void advance(long nowMillis, StartLine line, Reading reading) {
-    long lagMillis = reading.lagMillis();
-    long queueMillis = reading.queueMillis();
-    long owedASecond = reading.owedASecond();
+  /**
+   * Before any place is taken at this time.
+   *
+   * @param queueMillis the part of the lag that less work might shorten
+   * @param ownMillis the part of that which is not distance, or other ledgers' work
+   * @param owedASecond how many that yield must start each second, if all are to start in time
+   * @param termMillis the time that the first in line had when it came
+   */
+  void advance(long nowMillis, StartLine line, long lagMillis, long queueMillis, long ownMillis, long commitMillis, long owedASecond, long termMillis) {
     long millis = nowMillis - advancedMillis;
     long keptMillis = Math.min(peakLagMillis, STEPS_OF_A_STALL * stepMillis);
     peakLagMillis = Math.max(lagMillis, keptMillis - (nowMillis / 2 - advancedMillis / 2));
@@ -224,7 +214,7 @@ final class Window {
     endOldPlaces();
     // An outage says nothing of what the route can carry.
     if (nowMillis - sampledMillis >= stepMillis && (doneInSample > 0 || line.isEmpty())) {
-      reviewSlack(line, queueMillis, reading.termMillis());
+      reviewSlack(line, queueMillis, termMillis);
       sample(queueMillis, !line.isEmpty());
     }
     // The line may be all that keeps the lag short, so it is never let go at once.
@@ -241,11 +231,11 @@ final class Window {
             ? Math.max(FEW / 4, owedASecond * 3 / 4)
             : leastFor(line.size(), lagMillis, queueMillis);
     // Other trades make about six round trips, so the aim of those who yield keeps them quick.
-    long aimMillis = yields ? stepMillis / 4 : stepMillis + slackMillis(reading.commitMillis());
+    long aimMillis = yields ? stepMillis / 4 : stepMillis + slackMillis(commitMillis);
     millis = Math.min(millis, Math.min(aimMillis, stepMillis));
     owed = queueMillis < 4 * stepMillis ? Math.min(owed, PARTS - 1) + owedASecond * millis : 0;
     resize(
-        line.size(), aimMillis, aimMillis - (yields ? reading.ownMillis() : queueMillis), millis);
+        line.size(), aimMillis, aimMillis - (yields ? ownMillis : queueMillis), millis);
   }
 
   /** A longer line earns more, so that the two sides of a trade wait about as long. */

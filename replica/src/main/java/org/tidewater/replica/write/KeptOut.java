@@ -1,6 +1,7 @@
 package org.tidewater.replica.write;
 
 import java.util.BitSet;
+import java.util.function.Predicate;
 import org.tidewater.ledger.admission.Pacer;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.Command;
@@ -9,7 +10,7 @@ import org.tidewater.ledger.command.Command;
  * The instructions that this replica has put off while its host was flooded. It errs only by taking
  * a new one for a retry, and more often the longer the flood lasts.
  */
-final class KeptOut {
+final class KeptOut implements Predicate<Command.Instruct> {
   private static final int PLACES = 1 << 18;
 
   private BitSet places = new BitSet();
@@ -34,7 +35,9 @@ final class KeptOut {
     }
   }
 
-  boolean mayHave(Command.Instruct side) {
+  /** Whether it may be one of them. */
+  @Override
+  public boolean test(Command.Instruct side) {
     return places.get(placeOf(side));
   }
 

@@ -70,12 +70,14 @@ public final class OverloadFilter {
             hostWait.millis(tradesAhead),
             queuedMillis,
             keptOut.floodedMillis(wallMillis),
-            keptOut::mayHave);
+            keptOut);
     if (ahead.hostMillis() > Pacer.Ahead.LONG_MILLIS) {
       keptOut.flooded(wallMillis);
     }
     BitSet putOff = group.books().wouldPutOff(requests, wallMillis, ahead);
-    putOff.stream().forEach(place -> keptOut.add(requests.get(place)));
+    for (int place = putOff.nextSetBit(0); place >= 0; place = putOff.nextSetBit(place + 1)) {
+      keptOut.add(requests.get(place));
+    }
     split(
         putOff,
         requests,
