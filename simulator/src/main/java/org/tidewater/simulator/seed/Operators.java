@@ -110,6 +110,7 @@ final class Operators {
 
   /** A child that is not empty is suspended instead. */
   private void closeIfEmpty(Closure closure, LedgerName child, long lastsMillis) {
+    simulation.faults().count(FaultKind.CLOSING_TRIED);
     simulation
         .clients()
         .submit(
@@ -117,7 +118,6 @@ final class Operators {
             List.of(new Command.CloseChild(child, Revision.FIRST)),
             results -> {
               if (results.getFirst().equals(Result.DONE)) {
-                simulation.faults().count(FaultKind.CLOSED_CHILD);
                 endAfter(closure, Revision.FIRST.next(), lastsMillis);
               } else if (results.getFirst() instanceof Result.Refused refused
                   && NOT_EMPTY.contains(refused.reason())) {
