@@ -11,6 +11,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.replica.answer.Answer;
 import org.tidewater.replica.answer.KeeperStatus.State;
+import org.tidewater.replica.config.HostConfig;
+import org.tidewater.replica.config.ReplicaConfig;
 
 /** A site takes a replica and the keeper with it, and leaves a leader whose turns are long. */
 class LostWithItsKeeperTest extends KeptNetwork {
@@ -31,6 +33,28 @@ class LostWithItsKeeperTest extends KeptNetwork {
     long tookMillis = rig.runUntil(() -> status(SELLER).state() == State.UNCOVERED);
 
     assertThat(tookMillis).isLessThan(500 + 8L * turnMillis);
+  }
+
+  @Test
+  void itHandsOverThoughEachOfItsTurnsLogsATag() {
+    for (Machine machine : rig.group(SELLER)) {
+      ReplicaConfig listed = machine.config.replicas().getFirst().ledBy(List.of(0, 1));
+      machine.config = new HostConfig(machine.config.id(), List.of(listed), Rig.SMALL);
+    }
+    restart(SELLER);
+    rig.run(20_000);
+    Machine far = rig.group(SELLER).get(2);
+    Machine starved = rig.group(SELLER).getFirst();
+    rig.runUntil(() -> starved.status().isLeader());
+    rig.group(SELLER).get(1).paused = true;
+    keeper.cutOff.add(SELLER);
+    await(SELLER, State.UNCOVERED);
+
+    starved.wantedPercent = 100;
+    starved.grantedPercent = 10;
+    starved.turnMillis = 450;
+
+    assertThat(rig.runUntil(() -> far.status().isLeader())).isLessThan(2_000L + 5 * 450);
   }
 
   /** As a stream of events begins. Each wait for a tag then takes about two seconds. */
