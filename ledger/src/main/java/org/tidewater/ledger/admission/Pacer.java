@@ -457,7 +457,12 @@ public final class Pacer {
     lane.window.advance(
         nowMillis,
         lane.line,
-        lagMillis, queueMillis, ownMillis, commitMillis, owedASecond, termMillis(lane));
+        lagMillis,
+        queueMillis,
+        ownMillis,
+        commitMillis,
+        owedASecond,
+        termMillis(lane));
   }
 
   /** The first in line has a last call, unless the queue is so long that it would only lapse. */

@@ -205,7 +205,15 @@ final class Window {
    * @param owedASecond how many that yield must start each second, if all are to start in time
    * @param termMillis the time that the first in line had when it came
    */
-  void advance(long nowMillis, StartLine line, long lagMillis, long queueMillis, long ownMillis, long commitMillis, long owedASecond, long termMillis) {
+  void advance(
+      long nowMillis,
+      StartLine line,
+      long lagMillis,
+      long queueMillis,
+      long ownMillis,
+      long commitMillis,
+      long owedASecond,
+      long termMillis) {
     long millis = nowMillis - advancedMillis;
     long keptMillis = Math.min(peakLagMillis, STEPS_OF_A_STALL * stepMillis);
     peakLagMillis = Math.max(lagMillis, keptMillis - (nowMillis / 2 - advancedMillis / 2));
@@ -234,8 +242,7 @@ final class Window {
     long aimMillis = yields ? stepMillis / 4 : stepMillis + slackMillis(commitMillis);
     millis = Math.min(millis, Math.min(aimMillis, stepMillis));
     owed = queueMillis < 4 * stepMillis ? Math.min(owed, PARTS - 1) + owedASecond * millis : 0;
-    resize(
-        line.size(), aimMillis, aimMillis - (yields ? ownMillis : queueMillis), millis);
+    resize(line.size(), aimMillis, aimMillis - (yields ? ownMillis : queueMillis), millis);
   }
 
   /** A longer line earns more, so that the two sides of a trade wait about as long. */
