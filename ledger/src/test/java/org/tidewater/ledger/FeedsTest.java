@@ -14,6 +14,7 @@ import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.view.Change;
 
 /** What a client that has asked is told, in order. */
@@ -91,6 +92,32 @@ class FeedsTest extends NamedDesks {
     Change.OfInstruction last = (Change.OfInstruction) page("alpha", 0).changes().getLast();
     assertThat(last.instruction().standing()).isEqualTo(sale.now().standing());
     assertThat(last.instruction().standing().shortfall().lacks()).isEqualTo(1);
+  }
+
+  @Test
+  void eachPartIsToldOnceToBothSidesThoughItLeavesTheStatusAsItWas() {
+    for (String ledger : List.of("alpha", "beta")) {
+      net.apply(ledger, new Command.SetPartials(Subtree.WHOLE, true, Revision.ANY));
+      watch(ledger, true, Revision.ANY);
+    }
+    sale().shares(1_600).cents(70_001).leastPart(300).send();
+    purchase().shares(1_600).cents(70_001).leastPart(300).send();
+    for (int seconds = 0; seconds < 12; seconds++) {
+      net.pass(1_000);
+    }
+
+    assertThat(partsTold("beta")).containsExactly(1, 2, 3);
+    assertThat(partsTold("alpha")).containsExactly(1, 2, 3);
+  }
+
+  /** How many parts had settled, for each change since the first of them. */
+  private List<Integer> partsTold(String ledger) {
+    net.restoreTwin(ledger);
+    return page(ledger, 0).changes().stream()
+        .map(change -> change instanceof Change.OfInstruction one ? one.instruction().parts() : null)
+        .filter(parts -> parts != null && !parts.settled().isEmpty())
+        .map(parts -> parts.settled().size())
+        .toList();
   }
 
   @Test

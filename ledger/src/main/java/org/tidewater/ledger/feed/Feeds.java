@@ -211,6 +211,10 @@ public final class Feeds {
           .writeBoolean(match.counterpartyCancels())
           .writeLong(match.nearest() == null ? 0 : match.nearest().allegement().id());
     }
+    Match.Parts parts = view.parts();
+    if (parts != null && !parts.settled().isEmpty()) {
+      out.writeInt(parts.settled().size());
+    }
     return Damage.checksum(out.toArray(), 0, out.size());
   }
 
