@@ -212,6 +212,7 @@ To begin, read [who decides a trade](who-decides-a-trade.md), [the keeper](keepe
 | [Beats that follow the load](tempo.md) | How can one machine be both quick when calm and cheap when full? |
 | [Cheaper commits](cheaper-commits.md) | Which work can a commit do without, and which designs did not pay? |
 | [Packing a full machine](packing-a-full-machine.md) | How many loops and processes should `bench` run on 32 cores? |
+| [The leap](the-leap.md) | Why does the wait on one machine leap after ten seconds, with cores idle? |
 | [Leading together](leading-together.md) | Where does a turn go, and which ledgers should share a loop? |
 | [Shared turns](shared-turns.md) | What does a trade cost outside applying, when many ledgers share a loop? |
 | [Two visits for an entry](two-visits.md) | Where does the wait go, and what do the keeper, absent children and a distant site cost? |
