@@ -16,7 +16,7 @@ Four trades in a hundred never settle. Their guesses end after 5 to 9 s, they th
 
 | At 3,500 a second | 2 to 6 s | 7 to 11 s | 17 to 21 s |
 |---|---|---|---|
-| Samples in applying | 2,575 | 3,333 | 2,867, with a sixth fewer settled |
+| Samples in applying | 2,575 | 3,333 | 2,867, in a backlog |
 | Of those, in mail and in parties' timers | 85 | 457 | 450 |
 | Loops' samples in code that is not optimised | 209 | 642 | 385 |
 | The optimising compilers' cores | 0.5 | 1.1 | 2.5 |
@@ -25,11 +25,11 @@ So applying grows by about a quarter, and half of that stays. The first new bran
 
 | The warm-up | Compilers, µs a trade | Methods thrown away in 35 s, in each process | Settled, % of the ideal count |
 |---|---|---|---|
-| Rounds of 2 s | 449 | 45 to 75 | 93 |
+| Rounds of 2 s | 449 | 50 to 80 | 93 |
 | Ending with a round of 20 s | 212 | About 30 | 99.96 |
 
 **This is a gain of the rig.** It measures a network that has run for a while. A process that has just started still pays, and the lasting part is still paid by all.
-The second warm-up was also 15 s longer.
+The second warm-up was also 15 s longer, and the first run logged its compilations.
 
 ## Locks that every loop shared
 
@@ -72,7 +72,7 @@ The wait for the host falls from run to run, here and in both series in [the ear
 `full` on 8 cores was offered 7,000 a second, and carried 4,000 for the first ten seconds. It then fell to about 1,200, and told 67,071 parties late. Three things fed it:
 
 - Once the lag passes 390 ms, every guessing taker seems pressed, and sends a `HINT` at each review. Mail was over a quarter of applying, and a settled trade sent 48 KB in place of 14.
-- Clients closed connections that had been silent for 1.2 s, shook hands again, and sent their batches again. About 7% of applying answered for references that it knew or had refused.
+- Clients shook hands again and repeated their batches, most likely after 1.2 s of silence. Handshakes were 3% of the nodes' samples, and repeats 2.5% of applying.
 - The compilers took two cores of the eight, for paths that only a backlog takes.
 
 | Hints while many trades are in a queue | Notes in four overloads of `LoadModel` | Accepted trades that expired, where one buyer in fifty states another amount | `full` on 8 cores: settled; told late; KB sent a trade |
