@@ -140,7 +140,7 @@ A third model read the diff from `eecf645c` to `8e9f676d`, which also brought pa
 | `HistoryTest`'s snapshot | Its limit rose from 8,192 bytes to 9,000 when it reached 8,220 | 8,192 again. It is now 7,901 |
 | `SeedsTest.aRebuiltBankAgreesWithItsParent` | Seed 162 was deleted when its bug was mended, and two scripted cases took its place | It is back, and passes. Its draws may no longer reach that bug |
 | `InstructionFieldsTest`'s form | A field could be missing from the form's script if the reallocation's had it | Only `reallocation` is sought there |
-| The outside check's `work_crosses_each_record_time` | It is new, and was loosened when a wiped depository left no trade near one record time. Work after a record time then counted however late it came, even after the payout | At least one record time must have trades and moves within 14 s on both sides. Each should, so move the wipe |
+| The outside check's `work_crosses_each_record_time` | It is new, and was loosened when a wiped depository left no trade near one record time. Work after a record time then counted however late it came, even after the payout | At least one record time must have trades and moves within 14 s on both sides. Each should, so move the wipe. Done: [the depository's wipe has a record time of its own](outside-check.md#the-features-of-060) |
 
 ### The product guards less
 

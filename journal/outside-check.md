@@ -392,3 +392,19 @@ It has caught each [planted bug](../docs/internals/simulator.md#planted-bugs) th
 | Built to sync every batch beside the loop | 12 of 23,281 | 0 of 22,902 |
 
 The [journal](outside-check.md) has every run.
+
+## The features of 0.6.0
+
+**Problem.** The check knew nothing of parts, reallocation, ISO 20022, changes or `leave`. And its rule that work must fall on both sides of a dividend's record time had been loosened to "one record time of three".
+
+**The features have a run of their own.** Putting them into the main run would have tried them across rebuilds too. But every check of matching, cancels and fails there takes a trade to settle whole or not at all, and would have needed an exception. The new run strikes only minorities, so it has no excuses, and it reuses the checks of the six promises.
+
+**The record times.** A depository that loses every disk stops all trades, so no run can have both that at a record time and trades just after it. Moving the wipe would have dropped the more dangerous case. So there is now a fourth action, whose record time the depository must miss, and another ledger is wiped at the third. The first three have the whole rule again, and every run has both wipes where it had one.
+
+The trials were all of `42a6e637`, on six shared cores at load averages of 70 to 90.
+
+| Trial | Result |
+|---|---|
+| `dividends`, seed 285982877 | Passed. The replay needed no change for the new vouchers |
+| `features`, 15 s at 7 a second, seed 941585918 | The recorder's sese.023 lacked aliases and a date, and it asked the wrong endpoint for sese.025. One trade settled three parts of four: it was funded 20 s before its deadline, and its first part took 10.5 s, across a partition of the seller's leader. The manual promises 15 s for one trade, and no time for several parts in turn. So these stories now have 40 to 50 s, where they had 30 to 40 (less any delay in funding), and the demand stays |
+| The same, seed 534309296 | **Most parts gave no change.** A buyer heard of five parts only at the trade's end, 27 s after the first was paid. The scan also found each of the two ledgers of `leave` named at the other, in its transit account. They are one firm's, so the check allows just that |

@@ -16,13 +16,14 @@ from .launcher import Launcher
 from .network import Network
 from .record import now
 from .recorder.session import record
-from .rig import dividends
+from .rig import dividends, features
 from .rig.machine import Resident, for_each
 from .rig.run import Plan, run
 
 _HERE = Path(__file__).parent
 _LEDGERS = _HERE / "ledgers.csv"
 _PAYING_LEDGERS = _HERE / "dividends.csv"
+_FEATURE_LEDGERS = _HERE / "features.csv"
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -45,10 +46,14 @@ def _parser() -> argparse.ArgumentParser:
     recording = commands.add_parser("record", parents=[load], help="records a new network that is running elsewhere")
     recording.add_argument("--network", type=Path, required=True, help="the folder that provision wrote")
     recording.add_argument("--local", action="store_true", help="sends only moves within institutions")
-    paying = commands.add_parser("dividends", parents=[launching], help="pays dividends under faults, and replays them")
-    paying.add_argument("out", type=Path, help="a new folder for the record")
-    paying.add_argument("--seed", type=int, default=random.randrange(10**9), help="fresh unless given")
-    paying.add_argument("--rate", type=float, default=20, help="stories a second (default 20)")
+    short = argparse.ArgumentParser(add_help=False, parents=[launching])
+    short.add_argument("out", type=Path, help="a new folder for the record")
+    short.add_argument("--seed", type=int, default=random.randrange(10**9), help="fresh unless given")
+    short.add_argument("--rate", type=float, default=20, help="stories a second (default 20)")
+    short.add_argument("--replicas", type=int, choices=(3, 5), default=3, help="for each ledger (default 3)")
+    commands.add_parser("dividends", parents=[short], help="pays dividends under faults, and replays them")
+    featuring = commands.add_parser("features", parents=[short], help="uses parts, ISO 20022 and leave under faults")
+    featuring.add_argument("--seconds", type=float, default=60, help="for how long stories start (default 60)")
     _add_acts(commands.add_parser("machine", parents=[launching], help="starts or strikes this machine's replicas"))
     commands.add_parser("check", help="checks a record").add_argument("out", type=Path)
     return parser
@@ -113,15 +118,20 @@ def main() -> int:
             return 0
         case "dividends":
             launcher = _prepare(arguments, arguments.out / "network", _PAYING_LEDGERS, [])
-            dividends.run(launcher, _PAYING_LEDGERS, arguments.seed, arguments.rate)
+            dividends.run(launcher, _PAYING_LEDGERS, arguments.replicas, arguments.seed, arguments.rate)
             return 0 if report.print_dividends(arguments.out) else 1
+        case "features":
+            launcher = _prepare(arguments, arguments.out / "network", _FEATURE_LEDGERS, [])
+            load = arguments.seed, arguments.rate, arguments.seconds
+            features.run(launcher, _FEATURE_LEDGERS, arguments.replicas, *load)
+            return 0 if report.print_features(arguments.out) else 1
         case "run":
             load = arguments.seed, arguments.rate, arguments.seconds
             faults = arguments.wrong_clocks, arguments.power_loss, arguments.roll and arguments.roll.absolute()
             asked = {"power": arguments.power_loss, "upgrade": arguments.roll}
             launcher = _prepare(arguments, arguments.out / "network", _LEDGERS, [g for g in asked if not asked[g]])
             return 0 if _run_and_judge(launcher, Plan(arguments.replicas, *load, *faults)) else 1
-    return 0 if report.print_verdicts(arguments.out) & report.print_loss(arguments.out) else 1
+    return 0 if report.print_again(arguments.out) else 1
 
 
 if __name__ == "__main__":

@@ -10,6 +10,9 @@ from typing import Literal
 Tree = Literal["securities", "cash"]
 TREES: tuple[Tree, ...] = ("securities", "cash")
 MARKER = re.compile(r"mk[0-9a-f]{10}")
+PAYING_LEDGER = "keel-paying"
+LEAVER, SUCCESSOR = "birch-asset", "cedar-pension"
+"""Where an institution changes its parents, the ledger that it leaves and the one that it moves to."""
 
 
 def keeper_of(ledger: str) -> str:
@@ -24,6 +27,11 @@ def marker(ledger: str) -> str:
 def card(ledger: str) -> str:
     """The name on its card, and in common ids. It is a marker too, which only its counterparties may also hold."""
     return marker(f"card of {ledger}")
+
+
+def alias(account: str) -> str:
+    """Its name in ISO 20022, which allows 35 characters."""
+    return "alias-" + hashlib.sha256(account.encode()).hexdigest()[:28]
 
 
 def tree_of(asset: str) -> Tree:

@@ -12,6 +12,10 @@ Json = dict[str, Any]
 FILE = "record.jsonl.gz"
 LOSS = "after/loss"
 """The folder of a second record, that of an institution's rebuild. It lies below those of other machines."""
+LEAVE = "after/leave"
+"""The same for an institution's change of custodian."""
+IN_THE_DARK = "div-dark"
+"""The dividend whose record time passes while the depository has lost every disk."""
 _EPOCH = time.time() - time.monotonic()
 
 
@@ -54,7 +58,7 @@ class Call:
 
     @property
     def error(self) -> str | None:
-        return self.reply["error"]["code"] if self.status >= 400 else None
+        return self.reply["error"]["code"] if self.status >= 400 and isinstance(self.reply, dict) else None
 
     @property
     def definite(self) -> bool:

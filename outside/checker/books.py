@@ -15,9 +15,7 @@ Cell = tuple[str, str]
 
 def due_postings(network: Network, instruction: Instruction) -> Iterator[tuple[str, Cell, int]]:
     """What settling this one side books, at its own ledger and at each above it."""
-    request, ledger = instruction.request, instruction.ledger
-    if instruction.by_name and "amount" in request:
-        request = request | {"amount": instruction.lead.request["amount"]}  # The seller's settles.
+    request, ledger = instruction.settled_terms, instruction.ledger
     if instruction.path == "moves":
         yield ledger, (request["from"], request["asset"]), -units(request["amount"])
         yield ledger, (request["to"], request["asset"]), units(request["amount"])

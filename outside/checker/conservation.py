@@ -15,7 +15,7 @@ def postings_match_outcomes(evidence: Evidence, only_at: set[str] | None = None)
     due: dict[tuple[str, Key | None], Counter[Cell]] = defaultdict(Counter)
     booked: dict[tuple[str, Key | None], Counter[Cell]] = defaultdict(Counter)
     for instruction in evidence.by_key.values():
-        if instruction.outcome == "settled":
+        if instruction.has_booked:
             for ledger, cell, amount in due_postings(evidence.network, instruction):
                 due[ledger, instruction.lead.key][cell] += amount
     for ledger, postings in evidence.postings.items():
@@ -30,7 +30,7 @@ def final_balances(evidence: Evidence) -> Cases:
     """Each replica's last balances are what was issued, moved by what the clients were told had settled"""
     due: dict[str, Counter[Cell]] = defaultdict(Counter)
     for instruction in evidence.by_key.values():
-        if instruction.outcome == "settled":
+        if instruction.has_booked:
             for ledger, cell, amount in due_postings(evidence.network, instruction):
                 due[ledger][cell] += amount
     for (ledger, replica), call in evidence.closing("balances").items():

@@ -25,6 +25,7 @@ _LOST_RACES = {
     "racing": {"unauthenticated"},
     "late-copy": {"revision_conflict"},
     "amend": {"already_matched", "nothing_to_amend"},
+    "reallocate": {"nothing_to_amend"},
     "accept": {"unknown_allegement"},
 }
 _LATE = 6.75 + 5 + _SKEW

@@ -40,8 +40,9 @@ def sending_again_is_safe(evidence: Evidence) -> Cases:
             refused = [
                 copy.error for copy in later if copy.error and copy.call.definite and not copy.answer["error"]["retry"]
             ]
-            # An amendment is a request of its own.
-            made = Counter(c.request.get("amendment") for c in instruction.copies if c.accepted and c.answer["created"])
+            # An amendment or a reallocation is a request of its own.
+            created = (c.request for c in instruction.copies if c.accepted and c.answer["created"])
+            made = Counter((request.get("amendment"), request.get("reallocation")) for request in created)
             once = set(made.values()) <= {1} and len({answer.get("ticket") for answer in answers}) == 1
             yield None if once and not refused else f"{instruction} got {answers} {refused}"
 

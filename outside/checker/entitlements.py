@@ -1,19 +1,21 @@
 """Replays what the clients were told had settled up to each record time, and compares that with what was paid."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from fractions import Fraction
 
 from ..network import units
-from ..record import Json, from_rfc3339
+from ..record import IN_THE_DARK, Json, from_rfc3339
+from ..timeline import WIPED_ALL
 from .books import due_postings
 from .evidence import Cases, Evidence
 from .history import Instruction
 
 _OWN = "corporate-actions"
 _INCOME, _FRACTIONS, _AGENT = f"{_OWN}/income", f"{_OWN}/fractions", "paying-agent"
-_LONGEST_ATTEMPT, _SLACK = 14.0, 0.05
+_LONGEST_ATTEMPT, _SLACK, _JUST_BEFORE = 14.0, 0.05, 4.0
 Holdings = dict[str, int]
 """By account."""
 
@@ -79,23 +81,32 @@ def cut_offs_are_true(evidence: Evidence) -> Cases:
         yield None if right else f"{instruction}: {[_moment(side) for side in sides]}, not {earliest} to {latest}"
 
 
+def _work_near(evidence: Evidence, action: Action, seconds_after: float) -> set[tuple[str, bool]]:
+    """Whether there were trades and moves that count, and that do not."""
+    return {
+        (each.path, _counts(each, action))
+        for each in _settled(evidence)
+        if action.terms["isin"] in (each.request.get("isin"), each.request.get("asset"))
+        and -_LONGEST_ATTEMPT < _moment(each) - action.record < seconds_after
+    }
+
+
 def work_crosses_each_record_time(evidence: Evidence) -> Cases:
-    """Trades and moves fell just before each record time and after it, and just after at least one"""
-    close = []
+    """Trades and moves fell within 14 s before each of three record times, and within 14 s after it"""
     for action in _actions(evidence):
-        work = [
-            each
-            for each in _settled(evidence)
-            if action.terms["isin"] in (each.request.get("isin"), each.request.get("asset"))
-            and _moment(each) > action.record - _LONGEST_ATTEMPT
-        ]
-        seen = {(each.path, _counts(each, action)) for each in work}
-        yield None if len(seen) == 4 else f"{action.id} saw only {seen}"
-        # A ledger that loses every disk may stop all trades around the others.
-        soon = [each for each in work if _moment(each) < action.record + _LONGEST_ATTEMPT]
-        close.append(len({(each.path, _counts(each, action)) for each in soon}) == 4)
-    if close:
-        yield None if any(close) else "no record time had both trades and moves just after it"
+        if action.id != IN_THE_DARK:
+            seen = _work_near(evidence, action, _LONGEST_ATTEMPT)
+            yield None if len(seen) == 4 else f"{action.id} saw only {seen}"
+
+
+def a_record_time_passes_in_the_dark(evidence: Evidence) -> Cases:
+    """The depository lost every disk just before a fourth, which also had trades and moves on both sides"""
+    wipes = [step.start for step in evidence.did(WIPED_ALL) if step.ledger == evidence.network.root("securities")]
+    for action in _actions(evidence):
+        if action.id == IN_THE_DARK:
+            seen, before = _work_near(evidence, action, math.inf), [action.record - start for start in wipes]
+            right = len(seen) == 4 and any(0 < seconds < _JUST_BEFORE for seconds in before)
+            yield None if right else f"{action.id} saw {seen}, and came {before} s after the wipe"
 
 
 def entitlements_match_the_replay(evidence: Evidence) -> Cases:

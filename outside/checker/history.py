@@ -6,10 +6,12 @@ from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
+from ..network import alias
 from ..record import Call, Event, Json, from_rfc3339
+from . import iso
 from .terms import Family, agree, family
 
-FINAL = ("settled", "expired", "cancelled", "irregular", "lost")
+FINAL = ("settled", "partly_settled", "expired", "cancelled", "irregular", "lost")
 Key = tuple[str, str, str]
 """A ledger, a client and a reference."""
 _WRITES = ("instructions", "claims", "moves", "issues", "redemptions")
@@ -65,8 +67,30 @@ class Instruction:
 
     @property
     def request(self) -> Json:
-        """As last amended."""
-        return (self.amendment or self.acceptance or self.copies[-1]).request
+        """As last amended or reallocated."""
+        return (self.last_change or self.acceptance or self.copies[-1]).request
+
+    @property
+    def last_change(self) -> Copy | None:
+        reallocations = (copy for copy in self.copies if "reallocation" in copy.request and copy.accepted)
+        return max(reallocations, key=lambda copy: copy.request["reallocation"], default=None) or self.amendment
+
+    @property
+    def has_booked(self) -> bool:
+        return self.outcome in ("settled", "partly_settled")
+
+    @property
+    def parts(self) -> list[Json]:
+        return list(self.event.get("parts", {}).get("settled", [])) if self.event else []
+
+    @property
+    def settled_terms(self) -> Json:
+        """The seller's amount settles, and of a trade that has a rest, only its parts."""
+        if self.outcome == "partly_settled" and self.event:
+            return self.request | {total: self.event["parts"][f"settled_{total}"] for total in ("quantity", "amount")}
+        if self.by_name and "amount" in self.request:
+            return self.request | {"amount": self.lead.request["amount"]}
+        return self.request
 
     @property
     def amendment(self) -> Copy | None:
@@ -149,6 +173,7 @@ def outcomes(calls: list[Call], events: list[Event]) -> Iterator[Event]:
 
 def gather(calls: list[Call], events: list[Event]) -> dict[Key, Instruction]:
     found: dict[Key, Instruction] = {}
+    _gather_messages(calls, found)
     for call in calls:
         path, _, rest = call.path.partition("/")
         for copy in _copies(call):
@@ -159,7 +184,7 @@ def gather(calls: list[Call], events: list[Event]) -> dict[Key, Instruction]:
                 instruction.saw(call.sent, call.done, copy.answer)
         if controlled := found.get((call.ledger, call.client, rest.partition("/")[0])):
             controlled.controls.append(call)
-            if call.ok:
+            if call.ok and isinstance(call.reply, dict):
                 controlled.saw(call.sent, call.done, call.reply)
     for event in outcomes(calls, events):
         if ended := found.get((event.ledger, event.client, event.outcome["reference"])):
@@ -171,11 +196,36 @@ def gather(calls: list[Call], events: list[Event]) -> dict[Key, Instruction]:
     return found
 
 
+def _gather_messages(calls: list[Call], found: dict[Key, Instruction]) -> None:
+    """A pool counts as sent with its last message, and as accepted with the last answer."""
+    sendings: dict[Key, dict[str, list[Call]]] = defaultdict(lambda: defaultdict(list))
+    opened = (item["account"] for call in calls if call.path == "accounts/batch" for item in call.body["items"])
+    accounts = {alias(account): account for account in opened}
+    for call in (call for call in calls if call.path == "messages"):
+        message = iso.sent(call)
+        key = call.ledger, call.client, iso.subject(message)
+        found.setdefault(key, Instruction(key, "instructions"))
+        if iso.is_instruction(message):
+            sendings[key][iso.text(message, "TxId")].append(call)
+        else:
+            found[key].controls.append(call)
+    for key, by_message in sendings.items():
+        tries = list(by_message.values())
+        request = iso.terms([iso.sent(each[0]) for each in tries], accounts)
+        last = max((each[-1] for each in tries), key=lambda call: call.done)
+        answers = [iso.answer(each[-1]) for each in tries]
+        if last.purpose == "incomplete":
+            found[key].path = "pool"
+        is_taken = all(answer is not None and iso.status(answer) for answer in answers)
+        found[key].copies.append(Copy(tries[-1][0], request, {}))
+        found[key].copies.append(Copy(last, request, {"status": "pending", "created": False} if is_taken else {}))
+
+
 def families(instructions: list[Instruction]) -> dict[Family, list[Instruction]]:
     """Those by name that a ledger took, gathered by the terms that must be equal."""
     found = defaultdict(list)
     for side in instructions:
-        if side.by_name and (side.acceptance or side.event):
+        if side.path != "pool" and side.by_name and (side.acceptance or side.event):
             found[family(side.request)].append(side)
     return dict(found)
 
@@ -225,7 +275,7 @@ def _pair_by_hash(calls: list[Call], found: dict[Key, Instruction]) -> None:
 def _pair_by_terms(instructions: list[Instruction]) -> None:
     """Those that did not settle have no hash to go by."""
     for kin in families(instructions).values():
-        left = sorted((side for side in kin if side.outcome != "settled"), key=lambda side: side.matched)
+        left = sorted((side for side in kin if not side.has_booked), key=lambda side: side.matched)
         for side in left:
             if not side.other and (other := next((o for o in left if not o.other and side.agrees_with(o)), None)):
                 side.other, other.other = other, side

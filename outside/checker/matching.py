@@ -11,7 +11,7 @@ from .settlement import ENOUGH_TIME, had_time, settle_in_time
 def only_the_party_named(evidence: Evidence) -> Cases:
     """A trade by name settles with one instruction, of the party that it names, whose last terms agree"""
     for side in evidence.named:
-        if side.outcome == "settled":
+        if side.has_booked:
             right = side.other and side.other.other is side and side.agrees_with(side.other)
             yield None if right else f"{side} {side.request} settled with {side.other and side.other.request}"
 

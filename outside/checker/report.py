@@ -4,11 +4,14 @@ import gc
 from collections import Counter
 from pathlib import Path
 
-from ..record import LOSS
+from ..network import PAYING_LEDGER, Network
+from ..record import LEAVE, LOSS
 from . import (
     allegements,
     cancels,
+    changes,
     conservation,
+    conversation,
     desk,
     disasters,
     durability,
@@ -18,12 +21,15 @@ from . import (
     freshness,
     heartbeats,
     late,
+    leaving,
     lookups,
     loss,
     matching,
+    parts,
     periods,
     privacy,
     procedures,
+    reallocations,
     reporting,
     settlement,
     tally,
@@ -128,6 +134,7 @@ LOSS_CHECKS: list[Check] = [
 ]
 DIVIDEND_CHECKS: list[Check] = [
     entitlements.work_crosses_each_record_time,
+    entitlements.a_record_time_passes_in_the_dark,
     entitlements.cut_offs_are_true,
     entitlements.entitlements_match_the_replay,
     entitlements.each_account_is_paid_once,
@@ -139,6 +146,44 @@ _ACROSS_DIVIDENDS: list[Check] = [
     conservation.reads_add_up,
     conservation.omnibus_matches_parent,
     durability.replicas_agree,
+]
+FEATURE_CHECKS: dict[str, list[Check]] = {
+    "parts": [
+        parts.both_are_told_the_same_parts,
+        parts.parts_have_the_agreed_size,
+        parts.funded_parts_settle,
+        parts.parts_need_both_sides,
+    ],
+    "reallocate": [reallocations.a_reallocation_funds_a_trade, reallocations.the_last_accounts_are_booked],
+    "iso": [
+        conversation.pools_settle_as_one,
+        conversation.an_incomplete_pool_stays_inside,
+        conversation.a_late_release_lifts_no_hold,
+        conversation.released_trades_settle,
+        conversation.cancels_are_answered_truly,
+        conversation.queries_are_fresh,
+        conversation.confirmations_are_true,
+    ],
+    "changes": [changes.changes_have_no_gaps, changes.every_change_is_told],
+    "6 private": [leaving.only_the_successor_learns_the_accounts],
+}
+LEAVE_CHECKS: list[Check] = [leaving.leaving_succeeds, leaving.every_position_arrives, leaving.parents_see_only_totals]
+_ACROSS_FEATURES: list[Check] = [
+    settlement.both_or_neither,
+    settlement.outcomes_stand,
+    settlement.told_by_deadline,
+    settlement.funded_trades_settle,
+    matching.named_trades_settle,
+    matching.only_the_party_named,
+    *CHECKS["3 saved"],
+    *CHECKS["4 conserved"],
+    freshness.reads_are_fresh,
+    lookups.look_ups_are_fresh,
+    privacy.replies_keep_secrets,
+    privacy.desks_see_only_their_own,
+    desk.sound_requests_are_served,
+    *CHECKS["events"],
+    reporting.statements_add_up,
 ]
 LEFT_OUT = "left-out.txt"
 """Names the groups of checks whose faults were not asked for. It is written before the run begins."""
@@ -169,6 +214,24 @@ def print_dividends(folder: Path) -> bool:
     evidence = Evidence.read(folder)
     print("Faults:", dict(Counter(step.what for step in evidence.steps)))
     return _judge(evidence, "dividends", DIVIDEND_CHECKS + _ACROSS_DIVIDENDS)
+
+
+def print_features(folder: Path) -> bool:
+    gc.disable()
+    evidence, moving = Evidence.read(folder), Evidence.read(folder / LEAVE)
+    print("Trades and transfers:", dict(Counter(side.outcome for side in evidence.accepted if side.lead is side)))
+    print("Faults:", dict(Counter(step.what for step in evidence.steps + moving.steps)))
+    verdicts = [_judge(evidence, group, checks) for group, checks in FEATURE_CHECKS.items()]
+    return all([*verdicts, _judge(evidence, "throughout", _ACROSS_FEATURES), _judge(moving, "leave", LEAVE_CHECKS)])
+
+
+def print_again(folder: Path) -> bool:
+    """Tells the kind of run by what it left."""
+    if (folder / LEAVE).exists():
+        return print_features(folder)
+    if PAYING_LEDGER in Network.read(folder / "ledgers.csv").ledgers:
+        return print_dividends(folder)
+    return print_verdicts(folder) & print_loss(folder)
 
 
 def _is_left_out(folder: Path, group: str) -> bool:

@@ -13,6 +13,7 @@ _RECONNECTING = 3.0
 ENOUGH_TIME = 15.0
 _NEXT_TRY = 4.0
 _CROWD = 50
+_BOOKED = {"settled", "partly_settled", "irregular"}
 _DESCENT, EXPIRY = 5.75, 6.75
 _AHEAD, _BEHIND = 1.0, 4.0
 """The ladder's skew, and its allowance, since a follower's reading of its clock can reach the leader late."""
@@ -23,7 +24,7 @@ def both_or_neither(evidence: Evidence) -> Cases:
     for lead in evidence.by_key.values():
         if lead.path == "instructions" and lead.lead is lead and any(side.outcome for side in lead.sides):
             outcomes = [side.outcome for side in lead.sides]
-            whole = outcomes == ["settled", "settled"] or not {"settled", "irregular"} & set(outcomes)
+            whole = outcomes in (["settled"] * 2, ["partly_settled"] * 2) or not _BOOKED & set(outcomes)
             yield None if whole else f"{lead} and {lead.other} ended {outcomes}"
 
 
@@ -108,9 +109,10 @@ def settle_in_time(evidence: Evidence, leads: list[Instruction]) -> Cases:
             yield None if lead.outcome == "settled" else f"{lead} had {seconds:.1f} s, and {lead.outcome}"
 
 
-def had_time(evidence: Evidence, sides: list[Instruction]) -> float | None:
+def had_time(evidence: Evidence, sides: list[Instruction], funded: float = 0) -> float | None:
     """The seconds that were left once all were ready, if those were enough and no ledger on the route was out."""
-    route, ready, deadline = route_of(evidence, sides), max(map(_ready, sides)), min(s.deadline for s in sides)
+    route, deadline = route_of(evidence, sides), min(side.deadline for side in sides)
+    ready = max(funded, *map(_ready, sides))
     for call in evidence.answered("resume"):
         if call.purpose == "resume" and call.ledger in route and call.sent - _NEXT_TRY < ready < call.done + _NEXT_TRY:
             ready = call.done + _NEXT_TRY
@@ -125,7 +127,7 @@ def route_of(evidence: Evidence, sides: list[Instruction]) -> set[str]:
 def _ready(side: Instruction) -> float:
     if side.acceptance is None:
         return float("inf")
-    times = [(side.amendment or side.acceptance).call.done]
+    times = [(side.last_change or side.acceptance).call.done]
     if "settlement_date" in side.request:
         times.append(from_rfc3339(side.request["settlement_date"]))
     if side.request.get("hold"):

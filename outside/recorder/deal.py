@@ -48,6 +48,12 @@ class Side:
             if seen.ok and "leg_to_come" in seen.reply.get("waiting", {}):
                 await self.glance()
 
+    async def ask_for_confirmation(self) -> None:
+        await asyncio.wait([self.outcome], timeout=30)
+        if self.outcome.done() and self.outcome.result() in ("settled", "partly_settled"):
+            path = f"instructions/{self.request['reference']}/confirmation"
+            await self.client.insist("confirmation", path, timeout=5)
+
     def use(self, account: str) -> None:
         self.request |= {field: account for field in self.request if field.endswith("_account")}
 

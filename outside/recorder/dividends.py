@@ -1,20 +1,26 @@
-"""Trades and moves go on across three record times, and the depository pays each action while they do."""
+"""Trades and moves go on across four record times, and the depository pays each action while they do."""
 
 import asyncio
 from collections.abc import Callable
 from fractions import Fraction
 from pathlib import Path
 
-from ..network import decimal
-from ..record import Json, Writer, from_rfc3339, now, to_rfc3339
+from ..network import PAYING_LEDGER, decimal
+from ..record import IN_THE_DARK, Json, Writer, from_rfc3339, now, to_rfc3339
 from . import closing, naming, readers, trading
 from .client import Client
 from .market import CURRENCIES, IN_ISSUE, ISINS, Market, required
 from .session import Story, connect, open_market
 
-PAYING_LEDGER, PAYING_AGENT = "keel-paying", "paying-agent"
-_ACTIONS = ((ISINS[0], "USD", "0.000137"), (ISINS[1], "EUR", "0.00009"), (ISINS[0], "USD", "0.0000311"))
-_NOTICE, _APART, _AFTER, _PATIENCE = 22, 6, 12, 120
+PAYING_AGENT = "paying-agent"
+_ACTIONS = {
+    "div-0": (22, ISINS[0], "USD", "0.000137"),
+    "div-1": (28, ISINS[1], "EUR", "0.00009"),
+    "div-2": (34, ISINS[0], "USD", "0.0000311"),
+    IN_THE_DARK: (56, ISINS[1], "USD", "0.0000173"),
+}
+"""Each begins with the seconds to its record time."""
+_AFTER, _PATIENCE = 12, 120
 _FUNDS = 10**12
 _WEIGHTS: dict[Story, float] = {
     trading.funded: 8,
@@ -26,17 +32,17 @@ _WEIGHTS: dict[Story, float] = {
 }
 
 
-async def record(folder: Path, out: Path, seed: int, rate: float, strike: Callable[[float], None]) -> None:
-    """`strike` brings faults until the time that it is given."""
+async def record(folder: Path, out: Path, seed: int, rate: float, strike: Callable[[list[float], float], None]) -> None:
+    """`strike` is given the record times, and the time until which to bring faults."""
     writer = Writer(out)
     try:
         market = connect(folder, writer, seed)
         background = await open_market(market)
         await _fund_the_agent(market)
-        times = [now() + _NOTICE + number * _APART for number in range(len(_ACTIONS))]
-        announced = [await _announce(market, number, time) for number, time in enumerate(times)]
+        times = [now() + notice for notice, *_ in _ACTIONS.values()]
+        announced = [await _announce(market, name, time) for name, time in zip(_ACTIONS, times)]
         async with asyncio.TaskGroup() as work:
-            work.create_task(asyncio.to_thread(strike, times[-1] + _AFTER))
+            work.create_task(asyncio.to_thread(strike, times, times[-1] + _AFTER))
             for terms in announced:
                 work.create_task(_pay(market, terms))
             while now() < times[-1] + _AFTER:
@@ -67,9 +73,9 @@ def _depository(market: Market) -> Client:
     return market.operators[market.network.root("securities")]
 
 
-async def _announce(market: Market, number: int, time: float) -> Json:
-    isin, currency, rate = _ACTIONS[number]
-    terms = {"id": f"div-{number}", "type": "dividend", "isin": isin, "currency": currency, "rate": rate}
+async def _announce(market: Market, name: str, time: float) -> Json:
+    _, isin, currency, rate = _ACTIONS[name]
+    terms = {"id": name, "type": "dividend", "isin": isin, "currency": currency, "rate": rate}
     terms |= {"record_date": to_rfc3339(time), "paying_ledger": PAYING_LEDGER}
     required(await _depository(market).insist("announce", "corporate-actions", terms))
     return terms

@@ -81,9 +81,10 @@ class Disasters:
                     timeline.append(self._launcher.out, Step(now(), now(), "writes-dropped", program.ledger, []))
                 program.start()
 
-    def wipe(self, ledger: str) -> None:
+    def wipe(self, ledger: str, not_before: float = 0) -> None:
         """No command follows: the replicas load what they lack from the keeper."""
         with self._fleet.hold(ledger) as group:
+            time.sleep(max(0, not_before - now()))
             if self._await_cover(group, "covered"):
                 self._wipe(group)
 

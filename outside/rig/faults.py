@@ -3,6 +3,7 @@
 import random
 import shlex
 import shutil
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -40,6 +41,17 @@ class Striker:
             kinds += [self._step_a_clock, self._step_most_clocks, self._step_clocks] * 2
         self._take_turns(kinds, (now() + until) / 2)
         self._take_turns([*kinds, self._kill_all, self._pause_all, self._cut_off_all, self._cut_off_all], until)
+
+    def strike_minorities(self, over: threading.Event) -> None:
+        """With no operator's procedure, so that faults come thick in a short run."""
+        kinds: list[Kind] = [partial(self._strike_a_minority, blow) for blow in self._blows]
+        kinds.append(self._kill_the_keeper)
+        while True:
+            for kind in self._random.sample(kinds, len(kinds)):
+                with self._fleet.hold(self._next_ledger()) as group:
+                    if over.is_set():
+                        return
+                    kind(group)
 
     def _take_turns(self, kinds: list[Kind], until: float) -> None:
         while True:

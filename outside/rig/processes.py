@@ -162,6 +162,9 @@ class Api:
         except (OSError, http.client.HTTPException):
             return {}
 
+    def newest_event(self, replica: int) -> int:
+        return int(self._call(self._connect(self.address(replica), 15), "whoami")["last_event"])
+
     def prepare_a_write(self, replica: int, account: str) -> Callable[[], Json]:
         """Connects now, so that the write's time holds no handshake."""
         connection = self._connect(self.address(replica), 15)

@@ -96,14 +96,16 @@ class _Run:
         out.mkdir(parents=True)
         shutil.copy(self.launcher.out / "ledgers.csv", out)
         writer.go_on_in(out)
-        await asyncio.gather(asyncio.to_thread(audit_all, self.launcher, self.network), asyncio.to_thread(self._scan))
+        scanning = asyncio.to_thread(scan_all, self.launcher.out, self.network, self.fleet)
+        await asyncio.gather(asyncio.to_thread(audit_all, self.launcher, self.network), scanning)
         self.recorded()
         ledger = market.random.choice(self.network.institutions)
         disasters = self._disasters(out)
         await Loss(market, ledger).record(partial(disasters.rebuild_beside_a_wipe, ledger), disasters.reopen)
 
-    def _scan(self) -> None:
-        folders, ids = zip(*((program.folder, program.running.pid) for program in self.fleet.programs))
-        with ProcessPoolExecutor(8, multiprocessing.get_context("spawn")) as pool:
-            scans = pool.map(partial(scan.scan, self.network), folders, ids)
-            (self.launcher.out / scan.FILE).write_text("".join(each.line() for each in scans))
+
+def scan_all(out: Path, network: Network, fleet: Fleet) -> None:
+    folders, ids = zip(*((program.folder, program.running.pid) for program in fleet.programs))
+    with ProcessPoolExecutor(8, multiprocessing.get_context("spawn")) as pool:
+        scans = pool.map(partial(scan.scan, network), folders, ids)
+        (out / scan.FILE).write_text("".join(each.line() for each in scans))

@@ -69,11 +69,16 @@ def no_trade_came_after_the_record_time(evidence: Evidence) -> None:
         call.reply["timeline"]["cutoff_at"] = to_rfc3339(call.sent - 3600)
 
 
-def no_trade_came_soon_after_a_record_time(evidence: Evidence) -> None:
-    records = [from_rfc3339(call.body["record_date"]) for call in evidence.calls if call.purpose == "announce"]
+def no_trade_came_soon_after_the_third(evidence: Evidence) -> None:
+    third = sorted({call.body["record_date"] for call in evidence.calls if call.purpose == "announce"})[2]
     for call in _cut_offs(evidence):
-        if from_rfc3339(call.reply["timeline"]["cutoff_at"]) > min(records):
-            call.reply["timeline"]["cutoff_at"] = to_rfc3339(max(records) + 60)
+        if from_rfc3339(call.reply["timeline"]["cutoff_at"]) > from_rfc3339(third):
+            call.reply["timeline"]["cutoff_at"] = to_rfc3339(from_rfc3339(third) + 15)
+
+
+def the_wipes_came_late(evidence: Evidence) -> None:
+    for step in evidence.steps:
+        step.start += 5
 
 
 DOCTORS: list[tuple[Check, Callable[[Evidence], None]]] = [
@@ -86,5 +91,7 @@ DOCTORS: list[tuple[Check, Callable[[Evidence], None]]] = [
     (entitlements.the_agent_pays_what_holders_get, vouchers_are_left_unsold),
     (entitlements.cut_offs_are_true, one_party_is_told_another_cut_off),
     (entitlements.work_crosses_each_record_time, no_trade_came_after_the_record_time),
-    (entitlements.work_crosses_each_record_time, no_trade_came_soon_after_a_record_time),
+    (entitlements.work_crosses_each_record_time, no_trade_came_soon_after_the_third),
+    (entitlements.a_record_time_passes_in_the_dark, no_trade_came_after_the_record_time),
+    (entitlements.a_record_time_passes_in_the_dark, the_wipes_came_late),
 ]

@@ -12,19 +12,20 @@ from pathlib import Path
 from .. import timeline
 from ..checker import lookups, tally
 from ..checker.books import Posting
+from ..checker.changes import every_change_is_told
 from ..checker.desk import sound_requests_are_served
 from ..checker.evidence import Evidence
 from ..checker.history import Instruction
 from ..checker.outages import Outages
 from ..checker.periods import final_means_over
-from ..checker.report import CHECKS, DIVIDEND_CHECKS, LOSS_CHECKS, verdict
+from ..checker.report import CHECKS, DIVIDEND_CHECKS, FEATURE_CHECKS, LEAVE_CHECKS, LOSS_CHECKS, verdict
 from ..checker.reporting import statements_stand
 from ..network import marker, units
 from ..record import Call, Json, from_rfc3339, to_rfc3339
 from ..rig.power import Supply, build_library
 from ..scan import Scan, on_its_card, scan
 from ..timeline import REBUILT, Step
-from . import doctoring, doctoring_disasters, doctoring_dividends, doctoring_named, doctoring_staged
+from . import doctoring, doctoring_disasters, doctoring_dividends, doctoring_features, doctoring_named, doctoring_staged
 
 SAMPLE = Evidence.read(Path(__file__).parent / "sample")
 STAGED = Evidence.read(Path(__file__).parent / "staged")
@@ -33,16 +34,21 @@ NAMED = Evidence.read(Path(__file__).parent / "named")
 """Some of the trades by name of a run with every disaster, and all that bears on them."""
 LOSS = Evidence.read(Path(__file__).parent / "loss")
 DIVIDENDS = Evidence.read(Path(__file__).parent / "dividends")
-RECORDED_FAULTS = {lookups.a_booked_leg_is_told: 11, lookups.look_ups_are_fresh: 2}
-"""The release that was recorded refused look-ups of trades that it knew to have settled, or called them overdue."""
+FEATURES = Evidence.read(Path(__file__).parent / "features")
+LEAVE = Evidence.read(Path(__file__).parent / "leave")
+RECORDED_FAULTS = {lookups.a_booked_leg_is_told: 11, lookups.look_ups_are_fresh: 2, every_change_is_told: 24}
+"""What was recorded refused look-ups of settled trades or called them overdue, and gave no change for most parts."""
 SAMPLES = [
     (SAMPLE, doctoring.DOCTORS),
     (STAGED, doctoring_staged.DOCTORS),
     (NAMED, doctoring_named.DOCTORS + doctoring_disasters.DOCTORS),
     (LOSS, doctoring_disasters.LOSS_DOCTORS),
     (DIVIDENDS, doctoring_dividends.DOCTORS),
+    (FEATURES, doctoring_features.DOCTORS),
+    (LEAVE, doctoring_features.LEAVE_DOCTORS),
 ]
-ALL = [check for checks in (*CHECKS.values(), LOSS_CHECKS, DIVIDEND_CHECKS) for check in checks]
+GROUPS = *CHECKS.values(), LOSS_CHECKS, DIVIDEND_CHECKS, *FEATURE_CHECKS.values(), LEAVE_CHECKS
+ALL = [check for checks in GROUPS for check in checks]
 
 
 def faults(cases: list[str | None]) -> int:
