@@ -10,6 +10,7 @@
 #define OWN_CASH       2  /* an action is not paid from what another's vouchers have raised */
 #define LOCKED_IS_SOLD 3  /* and a sale's cash may come before its vouchers go */
 #define CREDIT_WAITS   4  /* a credit of vouchers stays in suspense until its debit is booked */
+#define OWN_NEED       5  /* vouchers are sold only while their own action lacks cash */
 
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -35,9 +36,10 @@ bool isLocked[2], cashToCome[2];
 
 #define action(a) \
   :: d_step { !isDue[a] -> isDue[a] = true; held[a] = UNITS; dueLast = a } \
-  :: d_step { owed(0) + owed(1) && held[a] && !isLocked[a] && !cashToCome[a] && hasCash[payerOf(a)] -> \
+  :: d_step { (with(OWN_NEED) -> owed(a) : owed(0) + owed(1)) && held[a] && !isLocked[a] && !cashToCome[a] && hasCash[payerOf(a)] -> \
        isLocked[a] = true; cashToCome[a] = true; bought[payerOf(a)]++; \
-       require(bought[0] <= UNITS && bought[1] <= UNITS, wrong_party) } \
+       require(bought[0] <= UNITS && bought[1] <= UNITS, wrong_party); \
+       require(!isPaid[a], wrong_cash) } \
   :: d_step { isLocked[a] -> isLocked[a] = false; held[a]-- } \
   :: d_step { cashToCome[a] -> cashToCome[a] = false; cash++ } \
   :: d_step { owed(a) && cash >= UNITS && (!held[a] || !with(OWN_CASH) || cash >= UNITS + raised(1 - a)) -> \

@@ -202,6 +202,52 @@ class DividendTest extends ActionFixture {
     assertThat(held("payer", AGENT, EURO)).isEqualTo(1_000 - 370);
   }
 
+  /** Its paying ledger has cash only afterwards, while the first ticket is still good. */
+  private void payByHandAndThenFundThePayingLedger() {
+    announce();
+    pay();
+    net.pass(5_000);
+    net.fund("alpha", EURO, 370);
+    move("alpha", MAIN, INCOME, EURO, 370);
+    net.pass(100);
+    assertThat(dividends()).isEqualTo(Map.of("alpha main", 370L));
+    fundAgent(1_000);
+  }
+
+  /** It pays alpha 3. */
+  private void payASmallAction(String name, String payer) {
+    ActionId id = ActionId.of(name);
+    long atMillis = net.nowMillis + 20_000;
+    var terms = new ActionTerms(id, terms(ID).type(), SHARE, EURO, 3, 100, atMillis, atMillis, 0);
+    net.apply("M", new CorporateAction.Announce(terms, new LedgerName(payer)));
+    net.pass(30_000);
+    assertThat(net.apply("M", new CorporateAction.Pay(id, 3))).isEqualTo(Result.DONE);
+    net.pass(120_000);
+  }
+
+  @Test
+  void vouchersThatWerePaidByHandAreNotSoldForTheSameLedgersNextAction() {
+    payByHandAndThenFundThePayingLedger();
+    payASmallAction("DIV-2", "payer");
+
+    assertThat(dividends()).isEqualTo(Map.of("alpha main", 373L));
+    assertThat(held("payer", AGENT, EURO)).isEqualTo(1_000 - 3);
+    assertThat(held("alpha", INCOME, EURO)).isZero();
+  }
+
+  @Test
+  void vouchersThatWerePaidByHandAreNotSoldForAnotherLedgersAction() {
+    payByHandAndThenFundThePayingLedger();
+    payASmallAction("DIV-2", "payer2");
+    payASmallAction("DIV-3", "payer");
+
+    assertThat(net.ledgers.get("alpha").corporateActions().find(ActionId.of("DIV-2")).waitsFor())
+        .isEqualTo(ActionView.Wait.CASH);
+    assertThat(dividends()).isEqualTo(Map.of("alpha main", 373L));
+    assertThat(held("payer", AGENT, EURO)).isEqualTo(1_000 - 3);
+    assertThat(held("alpha", INCOME, EURO)).isZero();
+  }
+
   @Test
   void aParentsWrongCountOfVouchersRaisesAnAlarmThoughItsLinkWasOnceRestarted() {
     fundAgent(1_000);

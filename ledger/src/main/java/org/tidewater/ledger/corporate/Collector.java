@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.command.Command;
@@ -92,9 +90,13 @@ final class Collector {
   long run(List<Distribution> due) {
     asking.values().removeIf(this::hasEnded);
     long nowMillis = context.nowMillis();
-    long nextMillis = context.config().isFund() ? collect(due) : sell(due);
+    Map<Asset, Long> lacking = new TreeMap<>();
+    due.stream()
+        .filter(one -> !one.isFunded())
+        .forEach(one -> lacking.merge(one.voucher(), till.left(one), Collector::sum));
+    long nextMillis = context.config().isFund() ? collect(due) : sell(lacking);
     Link parent = requireNonNull(notices.parent());
-    asking.replaceAll((_, one) -> one.nextMillis() <= nowMillis ? repeat(one, parent) : one);
+    asking.replaceAll((_, one) -> one.nextMillis() <= nowMillis ? repeat(one, parent, lacking) : one);
     return asking.values().stream().mapToLong(Asking::nextMillis).reduce(nextMillis, Math::min);
   }
 
@@ -110,10 +112,14 @@ final class Collector {
                 .equals(ticket.hash()));
   }
 
-  private Asking repeat(Asking one, Link parent) {
+  private Asking repeat(Asking one, Link parent, Map<Asset, Long> lacking) {
+    Leg leg = one.ticket().leg();
+    boolean isWanted =
+        context.config().isFund() || leg.amount().units() <= lacking.getOrDefault(leg.asset(), 0L);
     long nowMillis = context.nowMillis();
     long expiryMillis = context.ladder().expiryMillis(one.ticket().deadline());
-    if (nowMillis < expiryMillis
+    if (isWanted
+        && nowMillis < expiryMillis
         && notices.carries(parent)
         && !parent.isCongested(context.limits())
         && !context.closures().isDraining()) {
@@ -124,25 +130,24 @@ final class Collector {
   }
 
   /**
-   * Sells one piece of each voucher at a time, while cash in its currency is lacking. Returns when
+   * Sells one piece of each voucher at a time, while its own actions lack cash. Returns when
    * it could next start a sale.
    */
-  private long sell(List<Distribution> due) {
-    Set<Asset> lacking = new TreeSet<>();
-    due.stream().filter(one -> !one.isFunded()).forEach(one -> lacking.add(one.terms().currency()));
-    sellsFromMillis.keySet().removeIf(voucher -> till.income().balance(voucher) == 0);
+  private long sell(Map<Asset, Long> lacking) {
+    sellsFromMillis.keySet().removeIf(voucher -> till.unsold(voucher) == 0);
     long nextMillis = Timers.NEVER;
     for (var next : List.copyOf(sellsFromMillis.entrySet())) {
       Asset voucher = next.getKey();
       Asset currency = Vouchers.currencyOf(voucher);
+      long wanted = lacking.getOrDefault(voucher, 0L);
       if (currency == null
-          || !lacking.contains(currency)
+          || wanted == 0
           || asking.values().stream().anyMatch(one -> one.ticket().leg().asset().equals(voucher))) {
         continue;
       }
       if (context.nowMillis() < next.getValue()) {
         nextMillis = Math.min(nextMillis, next.getValue());
-      } else if (context.aftermath().unbooked(voucher) != 0 || !sellPiece(voucher, currency)) {
+      } else if (context.aftermath().unbooked(voucher) != 0 || !sellPiece(voucher, currency, wanted)) {
         nextMillis = Math.min(nextMillis, context.nowMillis() + FIRST_REPEAT_MILLIS);
       }
     }
@@ -153,8 +158,8 @@ final class Collector {
     return first + second < 0 ? Long.MAX_VALUE : first + second;
   }
 
-  private boolean sellPiece(Asset voucher, Asset currency) {
-    long units = Pieces.draw(till.income().balance(voucher), sales.draw("piece", voucher));
+  private boolean sellPiece(Asset voucher, Asset currency, long wanted) {
+    long units = Pieces.draw(Math.min(till.unsold(voucher), wanted), sales.draw("piece", voucher));
     Leg vouchers = new Leg(voucher, new Amount(units));
     Order.Settle order =
         new Order.Settle(
@@ -165,8 +170,12 @@ final class Collector {
             Scope.NETWORK,
             0,
             null);
-    return sales.isUnmade(vouchers)
-        && ask("sale", order, sales.nextSecret(vouchers.asset()), vouchers);
+    if (!sales.isUnmade(vouchers)) {
+      return false;
+    }
+    // No sale is under way now, so any beyond that are left from an action that was paid by hand.
+    till.sellAtMost(voucher, wanted);
+    return ask("sale", order, sales.nextSecret(voucher), vouchers);
   }
 
   /** At a fund. Returns when to try again, if a transfer is needed and cannot start yet. */

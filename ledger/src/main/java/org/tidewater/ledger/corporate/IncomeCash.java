@@ -34,7 +34,7 @@ record IncomeCash(Context context, Till till) {
     for (Distribution one : waiting) {
       long left = till.left(one);
       long cash = spare.getOrDefault(one.terms().currency(), 0L);
-      long raised = owed.getOrDefault(one.voucher(), 0L) - till.income().balance(one.voucher());
+      long raised = owed.getOrDefault(one.voucher(), 0L) - till.unsold(one.voucher());
       // Beyond what its own vouchers have raised, it may take what somebody has put there by hand.
       long byHand = mayLackSales ? 0 : cash - raisedByOthers(one, owed);
       if (context.config().role() != Role.INSTITUTION
@@ -53,7 +53,12 @@ record IncomeCash(Context context, Till till) {
         .filter(other ->
             !other.getKey().equals(one.voucher())
                 && one.terms().currency().equals(Vouchers.currencyOf(other.getKey())))
-        .mapToLong(other -> Math.max(0, other.getValue() - till.income().available(other.getKey())))
+        .mapToLong(other -> Math.max(0, other.getValue() - unlocked(other.getKey())))
         .reduce(0, Collector::sum);
+  }
+
+  private long unlocked(Asset voucher) {
+    long locked = till.income().balance(voucher) - till.income().available(voucher);
+    return Math.max(0, till.unsold(voucher) - locked);
   }
 }

@@ -2,6 +2,8 @@ package org.tidewater.ledger.corporate;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
@@ -26,6 +28,9 @@ final class Till {
   private @Nullable AccountPath incomePath;
 
   private int incomeId = -1;
+
+  /** Vouchers whose actions were paid by hand. They stay in {@code income}, and are never sold. */
+  private final Map<Asset, Long> spent = new TreeMap<>();
 
   Till(Context context, Book book) {
     this.context = context;
@@ -72,6 +77,17 @@ final class Till {
 
   Account income() {
     return book.account(incomeId);
+  }
+
+  long unsold(Asset voucher) {
+    return Math.max(0, income().balance(voucher) - spent.getOrDefault(voucher, 0L));
+  }
+
+  /** From now on, it sells no more than so many of the vouchers that it has. */
+  void sellAtMost(Asset voucher, long units) {
+    if (unsold(voucher) > units) {
+      spent.put(voucher, income().balance(voucher) - units);
+    }
   }
 
   /** Vouchers stop at an institution, which pays in cash. */
@@ -122,12 +138,20 @@ final class Till {
 
   void write(ByteWriter out) {
     out.writeNullable(incomePath, AccountPath::write);
+    if (incomePath != null) {
+      out.writeList(
+          spent.entrySet(), (one, _) -> one.getKey().write(out.writeLong(one.getValue())));
+    }
   }
 
   void restore(ByteReader in) {
     AccountPath stored = in.readNullable(AccountPath::read);
     if (stored != null) {
       use(stored);
+      for (int left = in.readCount(); left > 0; left--) {
+        long units = in.readLong();
+        spent.put(Asset.read(in), units);
+      }
     }
   }
 }

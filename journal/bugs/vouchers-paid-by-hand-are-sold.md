@@ -1,0 +1,23 @@
+# Vouchers of an action that was paid by hand were sold later
+
+## Found by
+
+Following the manual's remedy for a wrong paying ledger, on real processes at `42a6e637b`, and then naming that ledger for another action.
+
+## How it showed
+
+The issuer paid an institution 92,299.00 directly. The ledger that had been named later funded `paying-agent` for a dividend of 922.99, and paid 2,000.00. A third action, which named another ledger, took 90,221.79 more from it. That cash stayed in the institution's `income`, which no client can debit. If it had been enough, it would have paid the third action.
+
+## Cause
+
+The vouchers of an action that was paid by hand stay in `income`. The ledger sold every voucher that it had, in any currency in which some action lacked cash.
+
+## Fix
+
+A voucher is sold, and its ticket repeated, only for what its own actions lack. Before each sale, the ledger sets aside for good any that it has beyond that.
+
+Working that out when an action is funded does not do: a locked piece may have been paid for already, or may yet be refunded. A sale that the paying ledger has already taken up when the cash is put in can still settle. Its cash goes towards the next action.
+
+## Test
+
+`DividendTest.vouchersThatWerePaidByHandAreNotSoldForTheSameLedgersNextAction` and `...ForAnotherLedgersAction`. The model finds it without `OWN_NEED`.
