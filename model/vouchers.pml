@@ -72,5 +72,6 @@ active proctype Network() {
        require(payers + receivers <= share, overdrawn) }
   :: timeout -> break
   od;
-  require(isPaid[1] && (isPaid[0] || !hasCash[0] && given < UNITS) && receivers == share, stalled)
+  /* Cash that is put in by hand names no action, so the second may have taken it. */
+  require(isPaid[1] && (isPaid[0] || !hasCash[0] && given - lacks(1) < UNITS) && receivers == share, stalled)
 }
