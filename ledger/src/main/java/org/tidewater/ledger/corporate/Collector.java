@@ -96,7 +96,8 @@ final class Collector {
         .forEach(one -> lacking.merge(one.voucher(), till.left(one), Collector::sum));
     long nextMillis = context.config().isFund() ? collect(due) : sell(lacking);
     Link parent = requireNonNull(notices.parent());
-    asking.replaceAll((_, one) -> one.nextMillis() <= nowMillis ? repeat(one, parent, lacking) : one);
+    asking.replaceAll(
+        (_, one) -> one.nextMillis() <= nowMillis ? repeat(one, parent, lacking) : one);
     return asking.values().stream().mapToLong(Asking::nextMillis).reduce(nextMillis, Math::min);
   }
 
@@ -130,8 +131,8 @@ final class Collector {
   }
 
   /**
-   * Sells one piece of each voucher at a time, while its own actions lack cash. Returns when
-   * it could next start a sale.
+   * Sells one piece of each voucher at a time, while its own actions lack cash. Returns when it
+   * could next start a sale.
    */
   private long sell(Map<Asset, Long> lacking) {
     sellsFromMillis.keySet().removeIf(voucher -> till.unsold(voucher) == 0);
@@ -147,7 +148,8 @@ final class Collector {
       }
       if (context.nowMillis() < next.getValue()) {
         nextMillis = Math.min(nextMillis, next.getValue());
-      } else if (context.aftermath().unbooked(voucher) != 0 || !sellPiece(voucher, currency, wanted)) {
+      } else if (context.aftermath().unbooked(voucher) != 0
+          || !sellPiece(voucher, currency, wanted)) {
         nextMillis = Math.min(nextMillis, context.nowMillis() + FIRST_REPEAT_MILLIS);
       }
     }
