@@ -33,6 +33,7 @@ After north came back at `2754d6d7a`, the p99 stayed above 1 s for about a minut
 | The handshakes of a host's own calls | On its loop | On a thread of their own |
 
 `ReturnOfASiteTest` shows all but the last. None has a gain of its own measured on separate machines.
+Five ledgers ran as processes at 290 trades a second, with north cut off for 28 s. Their p50 was back at its calm 300 ms 12 s after the return, and 28 s after it without the third change. That was one run each.
 
 We did not spread the reconnections. A child's prompt call is also how a restored parent learns of it, and that must not wait.
 So a p99 within 1 s ten seconds after the return needs one within 1 s during the cut: the last leaders are home only after about half a minute.

@@ -113,31 +113,6 @@ final class Successors {
 
   private static final long NEVER = Long.MAX_VALUE;
 
-  /** What a follower last reported. */
-  private static final class Candidate {
-    final int replica;
-    long heardMillis = Long.MIN_VALUE;
-    boolean quickDisk;
-    int stolenPercent;
-    int busyPercent;
-    double peakBusyPercent;
-    int grantedPercent;
-
-    /** Whether it holds nearly all the log, and has not just started. */
-    boolean isReady;
-
-    /** Since when it has kept up in this term, on a sound machine. */
-    long steadyMillis = NEVER;
-
-    Candidate(int replica) {
-      this.replica = replica;
-    }
-
-    int busyPercent(boolean forWork) {
-      return forWork ? (int) peakBusyPercent : busyPercent;
-    }
-  }
-
   private final RaftContext context;
   private final Soundings soundings;
   private final Starvation starvation;
