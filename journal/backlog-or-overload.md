@@ -51,6 +51,8 @@ Four changes to guesses were not run one by one. Together, in four cases with la
 
 So at equal speed, slack refuses about a quarter as much. Those that it takes wait longer: the median was 3.4 s against 2.6.
 
+Slack must not cost trades when the network really does slow down. So we took three of the four cores away for 12 s at 2,000 a second, and two at 4,000. We also offered 4,000 a second to cold processes with both compilers. In each of those three runs every check held, and no accepted trade expired.
+
 ## What failed
 
 | Try | Result |
