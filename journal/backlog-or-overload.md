@@ -1,6 +1,6 @@
 # A backlog or an overload
 
-**Decision: a route that has been carrying its load has slack. While it does, its window and its door both put up with more lag. A guess goes on if its counterparty comes as it ends.** [The manual](../docs/internals/overload.md#a-backlog-or-an-overload) has the rules. They came in `7f3d8a1c`.
+**Decision: a route that has been carrying its load has slack. While it does, its window and its door both put up with more lag. A guess goes on if its counterparty comes as it ends.** [The manual](../docs/internals/overload.md#a-backlog-or-an-overload) has the rules. They came in `30d361b4`.
 
 ## The problem
 

@@ -15,7 +15,7 @@ A window's peak lag fades at half the speed of the clock, and the pacer took any
 
 ## Fix
 
-A lag of over 2 s is an outage, and the peak fades from 2 s however long it was. Fixed in `7f3d8a1c`.
+A lag of over 2 s is an outage, and the peak fades from 2 s however long it was. Fixed in `30d361b4`.
 
 ## Test
 

@@ -35,7 +35,7 @@ We tried hinting as soon as a guess begins on a lagging route, with every amount
 
 None was kept. Each adds notes to right guesses just when a route lags, and none ends the loss. In the losses that we traced, the guess had ended within 3 s, and the notes then took 4 s more.
 
-Since `7f3d8a1c` none of those expires. The buyer's wait before its offer had been counted from its instruction, and had grown with the lag of any stall. It now ends when ten seconds are left.
+Since `30d361b4` none of those expires. The buyer's wait before its offer had been counted from its instruction, and had grown with the lag of any stall. It now ends when ten seconds are left.
 With deadlines 14 s away 25 of the 324 still expire, and with 13 s, 118.
 
 ## Test

@@ -15,7 +15,7 @@ Their old limits were put back, and four are not met. [A later check](../checks-
 | While the roots' link is stalled, 500 bids for absent sellers are all back in 1.5 s | In 5 s | A ledger that has settled nothing has 32 places, not 128. With 128, 600 light institutions could open 77,000 trades in a queue |
 | During a queue, a ledger that has settled nothing takes 1,000 purchases due in a minute | About 680, and the next at its first retry | It has no rate to go by, and assumes a low one |
 | In a flood the lightest seller settles a larger share than the heaviest | Where turns are long, 25% against 28% | It notices the flood one turn sooner, and refuses nearly all of its second second. [A larger window for light ledgers](../backlog-or-overload.md#what-failed) did not change that |
-| Ten seconds after a host was flooded, it takes a new sale with 3.25 s left | Mended in `7f3d8a1c` | It had not remembered which trades it put off. It now keeps a bit for each |
+| Ten seconds after a host was flooded, it takes a new sale with 3.25 s left | Mended in `30d361b4` | It had not remembered which trades it put off. It now keeps a bit for each |
 
 ## Fix
 
