@@ -114,7 +114,8 @@ class FeedsTest extends NamedDesks {
   private List<Integer> partsTold(String ledger) {
     net.restoreTwin(ledger);
     return page(ledger, 0).changes().stream()
-        .map(change -> change instanceof Change.OfInstruction one ? one.instruction().parts() : null)
+        .map(
+            change -> change instanceof Change.OfInstruction one ? one.instruction().parts() : null)
         .filter(parts -> parts != null && !parts.settled().isEmpty())
         .map(parts -> parts.settled().size())
         .toList();
