@@ -149,6 +149,28 @@ class DividendRebuildTest extends ActionFixture {
     assertAllPaid();
   }
 
+  /** Only the paying ledger's bank remembers the sales, and it never saw their vouchers. */
+  @Test
+  void aSaleWhoseVouchersEverybodyHasLostIsFoundByItsCash() {
+    announce();
+    pay();
+    backUp();
+    net.pass(10_000);
+    Map<String, Long> paid = dividends();
+    assertThat(paid).isNotEmpty();
+
+    List<String> victims = List.of("M", "C", "cust1", "bank1", "alpha", "payer");
+    rebuildAsFarAsPossible(victims);
+    askAgain(victims);
+    followTheRunbook(victims);
+    net.pass(30_000);
+
+    assertThat(net.ledgers.get("M").rebuild().held()).isEmpty();
+    assertThat(dividends()).isEqualTo(paid);
+    assertThat(held("payer", AGENT, EURO)).isEqualTo(1_000 - 370);
+    assertAllPaid();
+  }
+
   private void followTheRunbook(List<String> victims) {
     victims.forEach(this::resume);
     net.pass(2_000);

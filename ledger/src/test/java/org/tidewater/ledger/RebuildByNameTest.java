@@ -36,6 +36,7 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
@@ -221,6 +222,32 @@ class RebuildByNameTest extends RebuildFixture {
     claimAt("alpha", orders);
     decideThatItSettled();
     assertPaid(400, orders);
+  }
+
+  /** So does a seller of vouchers ask, which cannot tell what piece it had sold. */
+  @Test
+  void norTheAmountOfASellerThatSaysItKnowsOnlyTheHash() {
+    Map<String, Command.Instruct> orders = settleAndForgetTheCash(390, "");
+    net.tamper =
+        hop ->
+            hop.to().equals("C")
+                    && hop.message() instanceof Message.Seek seek
+                    && seek.direction() == Direction.IN
+                    && seek.knowsHash()
+                ? new Message.Seek(
+                    seek.hash(),
+                    seek.direction(),
+                    new Leg(EURO, new Amount(700)),
+                    seek.scope(),
+                    seek.isPatient(),
+                    Message.Seek.Knows.HASH)
+                : hop.message();
+    claimAt("beta", orders);
+    claimAt("alpha", orders);
+
+    assertThat(heldAtCashRoot()).anyMatch(held -> held.leg().amount().units() == 700);
+    assertThat(net.apply("C", new Clearing.Decide(heldAtCashRoot().getFirst().hash(), true)))
+        .isEqualTo(new Result.Refused(Refusal.AMOUNT_UNPROVED, Field.HASH));
   }
 
   @Test

@@ -92,14 +92,24 @@ final class Sales {
   /** False while lost books may have made the next sale already, for whatever amount. */
   boolean isUnmade(Leg vouchers) {
     HashLock hash = context.hasher().hash(nextSecret(vouchers.asset()));
-
     Message.Seek seek = seekOf(hash, Direction.OUT, vouchers, Message.Seek.Knows.HASH);
+    Message.Seek price = seekOf(hash, Direction.IN, priceOf(vouchers), Message.Seek.Knows.HASH);
     recogniseNext(vouchers.asset());
-    if (strays.contains(new Stray(hash, vouchers, true)) || !isAnswered(seek)) {
+    if (strays.contains(new Stray(hash, vouchers, true))) {
+      return false;
+    }
+    if (!isAnswered(seek)) {
+      // The depository may have lost the amount too, and then only the cash can show it.
+      var _ = rebuild.searches().seek(price);
       return false;
     }
     rebuild.searches().forget(seek);
+    rebuild.searches().forget(price);
     return true;
+  }
+
+  private static Leg priceOf(Leg vouchers) {
+    return new Leg(requireNonNull(Vouchers.currencyOf(vouchers.asset())), vouchers.amount());
   }
 
   private static Message.Seek seekOf(
@@ -141,10 +151,7 @@ final class Sales {
     }
     for (Stray stray : List.copyOf(strays)) {
       HashLock hash = stray.hash();
-      Leg cash =
-          new Leg(
-              requireNonNull(Vouchers.currencyOf(stray.vouchers().asset())),
-              stray.vouchers().amount());
+      Leg cash = priceOf(stray.vouchers());
       Message.Seek.Knows all = Message.Seek.Knows.HASH_AND_AMOUNT;
       List<Message.Seek> seeks =
           List.of(

@@ -255,14 +255,9 @@ public final class Searches {
         .forEach(one -> link.send(atParent(one.seek())));
   }
 
-  /** A seller of vouchers asks again once its cash has shown it the amount. */
   private void begin(LedgerName asker, Message.Seek seek) {
     if (under(seek.hash()).stream()
-        .anyMatch(one ->
-            one.asker().equals(asker)
-                && ((isOwn(one) && !Vouchers.isOne(seek.leg().asset()))
-                    ? keyOf(one.seek()).equals(keyOf(seek))
-                    : one.seek().equals(seek)))) {
+        .anyMatch(one -> one.asker().equals(asker) && isRepeat(one, seek))) {
       return;
     }
     Tree tree = seek.leg().tree();
@@ -278,6 +273,23 @@ public final class Searches {
         context.later(restate);
       }
     }
+  }
+
+  /** A seller of vouchers asks again for either leg once the other has shown it the amount. */
+  private boolean isRepeat(Search earlier, Message.Seek seek) {
+    boolean mayKnowMore =
+        Vouchers.isOne(seek.leg().asset())
+            || (awaitsUnknownCash(earlier.seek())
+                && seek.knows() == Message.Seek.Knows.HASH_AND_AMOUNT);
+    return isOwn(earlier) && !mayKnowMore
+        ? keyOf(earlier.seek()).equals(keyOf(seek))
+        : earlier.seek().equals(seek);
+  }
+
+  private static boolean awaitsUnknownCash(Message.Seek seek) {
+    return seek.leg().tree() == Tree.CASH
+        && seek.direction() == Direction.IN
+        && seek.knows() == Message.Seek.Knows.HASH;
   }
 
   void reviewAll() {
@@ -372,13 +384,13 @@ public final class Searches {
 
   /**
    * Those who own up to that side of the trade under this hash. A buyer's cash is right to within a
-   * tolerance, but one who cannot tell the size of a part names the whole quantity.
+   * tolerance, but a seller that cannot tell the size of a part or a piece names another.
    */
   List<Seeker> seekers(HashLock hash, Direction direction) {
     return under(hash).stream()
         .filter(one -> one.seek().direction() == direction)
         .filter(one ->
-            one.seek().leg().tree() == Tree.CASH
+            (one.seek().leg().tree() == Tree.CASH && !awaitsUnknownCash(one.seek()))
                 || one.seek().knows() == Message.Seek.Knows.HASH_AND_AMOUNT)
         .map(one ->
             new Seeker(
