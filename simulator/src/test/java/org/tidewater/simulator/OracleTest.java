@@ -149,6 +149,18 @@ class OracleTest {
     sim.finish();
   }
 
+  @Test
+  void aCashRootThatRestartedApartKeepsItsAlarmOnlyUntilItsNextQuestion() {
+    Fault apart = sim.faults().cut(sim.ledger("meridian"), sim.ledger("caldera"));
+    sim.faults().cutPower(sim.ledger("caldera")).heal();
+    sim.runFor(15_000);
+    apart.heal();
+    assertBreaks(Promise.CONSERVATION, sim::heal);
+
+    sim.runFor(400);
+    assertThat(sim.health("caldera").alarms()).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource({"0, 3100", "3500, 5300", "60000, 6200"})
   void catchesAParentThatStaysUnheard(int backAfterMillis, int longestWaitMillis) {

@@ -108,6 +108,7 @@ final class BackOffice {
     simulation.runUntil("every release is answered", () -> releasesUnanswered == 0);
     simulation.runUntil(
         "every block has ended", () -> blocks.stream().allMatch(one -> statusOf(one).isFinal()));
+    simulation.oracle().awaitRecovery(0);
     simulation.heal();
     simulation.oracle().compareReplicas();
     judgeBlocks();

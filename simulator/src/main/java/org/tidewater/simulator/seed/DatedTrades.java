@@ -145,6 +145,7 @@ final class DatedTrades {
     simulation.runUntil(
         "every trade has ended",
         () -> halves.stream().allMatch(one -> stateOf(one).status().isFinal()));
+    simulation.oracle().awaitRecovery(0);
     simulation.heal();
     judge(trades);
   }
