@@ -5,8 +5,10 @@ import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
@@ -124,6 +126,42 @@ class CloseChildTest extends ActionFixture {
 
     assertThat(closures("cust1").hasLeft(ALPHA)).isFalse();
     assertThat(close("cust1")).isEqualTo(Result.DONE);
+  }
+
+  @Test
+  @ExpectedToFail(value = "gone-child-holds-its-dividend", withExceptions = AssertionError.class)
+  void evenIfThatBackupIsFromBeforeItsLastDividend() {
+    fundAgent(1_000);
+    announce();
+    passRecordTime();
+    moveOut();
+    backUp();
+    payAndWait();
+    close("cust1");
+
+    rebuild("cust1", "alpha");
+    net.pass(60_000);
+
+    assertThat(close("cust1")).isEqualTo(Result.DONE);
+  }
+
+  @Test
+  void aPayingLedgerIsNotClosedWhileAnActionNamesIt() {
+    LedgerName payer = new LedgerName("payer");
+    announce();
+    assertThat(net.apply("M", new Command.CloseChild(payer, Revision.ANY)))
+        .isEqualTo(because(Refusal.CHILD_IS_OWED));
+
+    net.apply("M", new CorporateAction.Withdraw(ID));
+    assertThat(net.apply("M", new Command.CloseChild(payer, Revision.ANY))).isEqualTo(Result.DONE);
+  }
+
+  @Test
+  void aClosedChildCannotBeNamedAsThePayingLedger() {
+    net.apply("M", new Command.CloseChild(new LedgerName("payer"), Revision.ANY));
+
+    assertThat(announce(terms(ID)))
+        .isEqualTo(new Result.Refused(Refusal.NOT_A_CHILD, Field.PAYING_LEDGER));
   }
 
   private void moveOut() {

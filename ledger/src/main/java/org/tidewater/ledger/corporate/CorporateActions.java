@@ -339,11 +339,12 @@ public final class CorporateActions implements RecordDates {
         .reduce(0, Collector::sum);
   }
 
-  /** Whether this child has a position in an action that has yet to pay it. */
+  /** Whether this child has a position in an action that has yet to pay it, or is to pay one. */
   public boolean owes(LedgerName child) {
     Account omnibus = book.omnibusOf(child);
     return register.open().stream()
-        .anyMatch(one -> !one.hasPaid(child) && one.positions().of(omnibus) != 0);
+        .anyMatch(one -> !one.hasPaid(child) && one.positions().of(omnibus) != 0)
+        || (context.config().role() == Role.DEPOSITORY && depository.countsOn(child));
   }
 
   @Override

@@ -22,6 +22,7 @@ import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Hasher;
 import org.tidewater.protocol.value.Vouchers;
+import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -67,7 +68,8 @@ final class Depository {
       // An attempt with a later cut-off may have settled already.
       return new Result.Refused(Refusal.RECORD_TIME_TOO_NEAR, Field.RECORD_TIME);
     } else if (notices.children().stream()
-        .noneMatch(child -> child.neighbour().equals(request.payingLedger()))) {
+        .noneMatch(child -> child.neighbour().equals(request.payingLedger()))
+        || context.closures().hasLeft(request.payingLedger())) {
       return new Result.Refused(Refusal.NOT_A_CHILD, Field.PAYING_LEDGER);
     } else if (!context.seals().hasKey()) {
       return new Result.Refused(Refusal.OVERLOADED, Field.NONE);
@@ -182,6 +184,13 @@ final class Depository {
 
   @Nullable Link payerOf(Distribution one) {
     return childWith(payerIn(one.notice).orElseThrow());
+  }
+
+  /** Whether an action that has yet to end names this child as its paying ledger. */
+  boolean countsOn(LedgerName child) {
+    return register.open().stream()
+        .map(this::payerOf)
+        .anyMatch(payer -> payer != null && payer.neighbour().equals(child));
   }
 
   @Nullable Link payerOf(Asset voucher) {

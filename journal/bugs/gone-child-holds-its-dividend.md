@@ -1,0 +1,21 @@
+# A rebuilt custodian cannot book the dividends of a child that has gone
+
+## Found by
+
+Rebuilding the old custodian after a `leave`, on real processes at `42a6e637b`, with the child closed and switched off.
+
+## How it showed
+
+Seven dividends that the child had been paid showed as `due`, and 61 of its sales of vouchers waited in suspense for funds. `excuse` and `confirm` changed nothing. `close` was refused, and so was a fresh read of the custodian's totals. No account was paid twice. Within seconds of the child's start, all was booked and it could be closed.
+
+## Cause
+
+Books that have gone back credit each child's vouchers again, but only over an open link (`Certainty.ofChild`). The depository's testimony has the child's sales, which cannot be debited before that credit.
+
+## Fix
+
+None yet. An operator's `confirm` could let an excused child be credited, since a link that opens again is sent every `PROCEEDS`. That needs the model first, because the absent child may be the only witness of a settlement that changes its position.
+
+## Test
+
+`CloseChildTest.evenIfThatBackupIsFromBeforeItsLastDividend`, which is expected to fail.
