@@ -16,6 +16,11 @@ Each repeat decoded the earlier order whole, inside the entry, to compare it.
 
 A request that is small now reads a block in an [abridged form](../abridged-blocks.md). For a comparison it keeps as many allocations as the request has, so the work is bounded by the request's own size and one pass over the stored names.
 
+## It came back in part
+
+`8a0ab5446` removed the rule that an open instruction of another weight is a conflict at once, since a reallocation changes the weight. The same ten batches then stopped writes for 2.3 s on idle cores, against 1.0 s under a plain sale's reference.
+A move, an issue or a redemption is a conflict at once again. A trade or a transfer under an open block's reference still costs the one pass, as it always has if the block is by name. To spare that, the row needs a bit which says that it was reallocated.
+
 ## Test
 
-`AbridgementTest.aConflictDoesNotDecodeTheBlock` and `onlyTheWholeBlockRepeatsIt`.
+`AbridgementTest.aConflictDoesNotDecodeTheBlock`, `aMoveUnderTheReferenceOfAnOpenBlockDoesNotReadItAtAll` and `onlyTheWholeBlockRepeatsIt`.

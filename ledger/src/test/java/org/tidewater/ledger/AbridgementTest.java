@@ -69,6 +69,22 @@ class AbridgementTest {
         .isLessThan(allocatedBy(() -> root.lookUp(CLIENT, reference)) * 2 / 3);
   }
 
+  @Test
+  void aMoveUnderTheReferenceOfAnOpenBlockDoesNotReadItAtAll() {
+    Reference reference = instructBlock(false);
+    Order order =
+        new Order.Move(
+            new AccountPath(accounts.get(0)),
+            new AccountPath(accounts.get(1)),
+            split(EURO, accounts.subList(0, 1)).leg());
+    Command move = instruct(reference, order);
+
+    assertThat(root.apply(net.nowMillis, move))
+        .isEqualTo(new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE));
+    assertThat(allocatedBy(() -> root.apply(net.nowMillis, move)))
+        .isLessThan(allocatedBy(() -> root.lookUpBriefly(CLIENT, reference)) / 4);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void onlyTheWholeBlockRepeatsIt(boolean finished) {

@@ -72,6 +72,9 @@ public record References(
 
   private @Nullable Result answerUnderAKnownReference(Command.Instruct request) {
     InstructionRow open = table.find(request.client(), request.reference());
+    if (open != null && !(request.order() instanceof Order.Settle)) {
+      return CONFLICT; // Even an abridged block costs a pass over all its names.
+    }
     Abridgement enough = Abridgement.toCompareWith(request.order());
     Instruction earlier =
         open != null
