@@ -343,7 +343,7 @@ public final class CorporateActions implements RecordDates {
   public boolean owes(LedgerName child) {
     Account omnibus = book.omnibusOf(child);
     return register.open().stream()
-        .anyMatch(one -> !one.hasPaid(child) && one.positions().of(omnibus) != 0)
+            .anyMatch(one -> !one.hasPaid(child) && one.positions().of(omnibus) != 0)
         || (context.config().role() == Role.DEPOSITORY && depository.countsOn(child));
   }
 

@@ -21,8 +21,8 @@ import org.tidewater.protocol.value.ActionStage;
 import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Hasher;
-import org.tidewater.protocol.value.Vouchers;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Vouchers;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -68,7 +68,7 @@ final class Depository {
       // An attempt with a later cut-off may have settled already.
       return new Result.Refused(Refusal.RECORD_TIME_TOO_NEAR, Field.RECORD_TIME);
     } else if (notices.children().stream()
-        .noneMatch(child -> child.neighbour().equals(request.payingLedger()))
+            .noneMatch(child -> child.neighbour().equals(request.payingLedger()))
         || context.closures().hasLeft(request.payingLedger())) {
       return new Result.Refused(Refusal.NOT_A_CHILD, Field.PAYING_LEDGER);
     } else if (!context.seals().hasKey()) {
