@@ -47,9 +47,9 @@ class _View:
         if count in (0, len(self._postings)):
             return True
         before, after = self._postings[count - 1 : count + 1]
-        return (
-            before.cause is not after.cause or before.cell[1] != after.cell[1] or "@" in before.cell[0] + after.cell[0]
-        )
+        # Each part of a trade is a settlement, with a hash of its own.
+        together = before.cause is after.cause and before.movement.get("hash") == after.movement.get("hash")
+        return not together or before.cell[1] != after.cell[1] or "@" in before.cell[0] + after.cell[0]
 
     def _balance(self, cell: Cell, count: int) -> int:
         counts, balances = self._balances[cell]

@@ -66,6 +66,24 @@ def funded_parts_settle(evidence: Evidence) -> Cases:
             yield None if delivered == due else f"{seller} held {held}, and delivered {delivered}, not {due}"
 
 
+def a_buyer_pays_for_what_it_can(evidence: Evidence) -> Cases:
+    """So does a buyer that expects the cash it lacks take every part that its account covers"""
+    credits = defaultdict(list)
+    for each in evidence.by_key.values():
+        if each.purpose in ("credit", "income") and each.has_booked and each.lead is each:
+            request = each.request
+            credits[request.get("to") or request["cash_account"]].append(each)
+    for buyer in (s for s in evidence.named if s.purpose == "buyer-in-parts" and s.lead is not s):
+        own = credits[buyer.request["cash_account"]]
+        if had_time(evidence, buyer.sides, max((credit.told for credit in own), default=0)):
+            held, amount = sum(units(credit.request["amount"]) for credit in own), units(buyer.request["amount"])
+            quantity = units(buyer.request["quantity"])
+            totals = [*range(0, quantity, _size(buyer)), quantity]
+            due = max(total for total in totals if amount * total // quantity <= held)
+            taken = units(buyer.settled_terms["quantity"]) if buyer.has_booked else 0
+            yield None if taken == due else f"{buyer} held {held} cents, and took {taken}, not {due}"
+
+
 def parts_need_both_sides(evidence: Evidence) -> Cases:
     """A short trade stays whole, and expires, if a side says so, has parts off or could not finish paying"""
     for side in evidence.named:

@@ -152,6 +152,7 @@ FEATURE_CHECKS: dict[str, list[Check]] = {
         parts.both_are_told_the_same_parts,
         parts.parts_have_the_agreed_size,
         parts.funded_parts_settle,
+        parts.a_buyer_pays_for_what_it_can,
         parts.parts_need_both_sides,
     ],
     "reallocate": [reallocations.a_reallocation_funds_a_trade, reallocations.the_last_accounts_are_booked],

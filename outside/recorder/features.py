@@ -19,6 +19,7 @@ _WEIGHTS: dict[Story, float] = {
     naming.funded: 1,
     parts.stays_short: 1.5,
     parts.topped_up: 1.5,
+    parts.awaiting_cash: 1,
     parts.cancelled: 0.7,
     parts.refused: 0.7,
     parts.hopeless: 0.4,

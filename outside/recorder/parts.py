@@ -3,7 +3,7 @@
 import asyncio
 
 from ..network import decimal, marker, units
-from .deal import Side
+from .deal import Deal, Side
 from .market import Desk, Market, required
 from .naming import NamedDeal
 
@@ -59,6 +59,21 @@ async def topped_up(market: Market) -> None:
     if await deal.instruct("in-parts"):
         await asyncio.sleep(market.random.uniform(1.5, 5))
         await _credit(market, deal.first, deal.assets[0], units(deal.first.request["quantity"]))
+        await _confirm(deal)
+
+
+async def awaiting_cash(market: Market) -> None:
+    """The buyer's account expects a payment of what it lacks, which may never come."""
+    deal = await _deal(market, 1, market.random.uniform(0.4, 0.9))
+    payment = Deal(market, [deal.assets[1]], first=deal.second.desk)
+    for side in (payment.first, payment.second):
+        side.request |= {term: deal.second.request[term] for term in ("amount", "deadline")}
+    payment.first.use(deal.second.request["cash_account"])
+    expecting = await payment.first.instruct("income")
+    if expecting.ok and await deal.instruct("buyer-in-parts"):
+        await asyncio.sleep(market.random.uniform(3, 6))
+        if market.random.random() < 0.5:
+            await payment.answer("income", expecting.reply["ticket"])
         await _confirm(deal)
 
 

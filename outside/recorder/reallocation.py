@@ -49,5 +49,6 @@ async def racing(market: Market) -> None:
     if (await side.instruct("funded")).ok:
         sent = asyncio.create_task(other.instruct("funded"))
         await asyncio.sleep(market.random.uniform(0, 0.15))
-        await asyncio.gather(sent, _reallocate(side, _rich_accounts(deal, side)))
-        await deal.finish()
+        await _reallocate(side, _rich_accounts(deal, side))
+        if (await sent).ok:
+            await deal.finish()

@@ -63,6 +63,12 @@ def a_covered_part_is_left(record: Evidence) -> None:
         told["settled_quantity"] = told["settled"][0]["quantity"]
 
 
+@caught_by(parts.a_buyer_pays_for_what_it_can, into=DOCTORS)
+def a_buyer_takes_too_few(record: Evidence) -> None:
+    buyer = next(s for s in record.named if s.purpose == "buyer-in-parts" and s.lead is not s and s.parts)
+    retell(record, buyer, status="expired")
+
+
 @caught_by(parts.parts_need_both_sides, into=DOCTORS)
 def a_whole_trade_goes_in_parts(record: Evidence) -> None:
     for side in next(side for side in record.named if side.purpose == "stays-whole").sides:
