@@ -401,10 +401,12 @@ The [journal](outside-check.md) has every run.
 
 **The record times.** A depository that loses every disk stops all trades, so no run can have both that at a record time and trades just after it. Moving the wipe would have dropped the more dangerous case. So there is now a fourth action, whose record time the depository must miss, and another ledger is wiped at the third. The first three have the whole rule again, and every run has both wipes where it had one.
 
-The trials were all of `42a6e637`, on six shared cores at load averages of 70 to 90.
+The trials had six shared cores, at load averages of 50 to 90. All but the last were of `42a6e637`.
 
 | Trial | Result |
 |---|---|
 | `dividends`, seed 285982877 | Passed. The replay needed no change for the new vouchers |
-| `features`, 15 s at 7 a second, seed 941585918 | The recorder's sese.023 lacked aliases and a date, and it asked the wrong endpoint for sese.025. One trade settled three parts of four: it was funded 20 s before its deadline, and its first part took 10.5 s, across a partition of the seller's leader. The manual promises 15 s for one trade, and no time for several parts in turn. So these stories now have 40 to 50 s, where they had 30 to 40 (less any delay in funding), and the demand stays |
-| The same, seed 534309296 | **Most parts gave no change.** A buyer heard of five parts only at the trade's end, 27 s after the first was paid. The scan also found each of the two ledgers of `leave` named at the other, in its transit account. They are one firm's, so the check allows just that |
+| `features`, 15 s at 7 a second, seed 941585918 | The recorder's sese.023 lacked aliases and a date, and it asked the wrong endpoint for sese.025. One trade settled three parts of four: it was funded 20 s before its deadline, and its first part took 10.5 s, across a partition of the seller's leader. The manual promises 15 s for one trade, and no time for several parts in turn. So these stories now have 10 s more, and the demand stays |
+| The same, seed 534309296 | **Most parts gave no change.** A buyer heard of five parts only at the trade's end, 27 s after the first was paid. `266c4866` mended that. The scan also found each of the two ledgers of `leave` named at the other, in its transit account. They are one firm's, so the check allows just that |
+| The same for 18 s, with buyers in parts, seed 734024844 | The same bug. Requests took 2 to 3 s and a part 4 s, and **one trade by name expired unmatched with 16.8 s in hand,** as did a covered part. We put both down to the crowded cores, and did not prove it. Two failures were the check's own: it took the books between two parts for a torn read, and looked up an instruction that had been refused. Three checks had no case |
+| The same for 22 s at 6 a second, at `266c4866`, seed 398068187 | Passed. It is the sample of the unit tests |

@@ -159,8 +159,8 @@ def a_part_gives_no_change(record: Evidence) -> None:
 
 @caught_by(changes.every_change_is_told, into=DOCTORS)
 def an_outcome_is_told_twice(record: Evidence) -> None:
-    page = _closing_page(record, "cancelled")
-    page.append(next(change for change in page if "cancelled" in str(change)))
+    page = _closing_page(record, "partly_settled")
+    page.append(next(change for change in page if "partly_settled" in str(change)))
 
 
 @caught_by(leaving.only_the_successor_learns_the_accounts, into=DOCTORS)

@@ -12,7 +12,6 @@ from pathlib import Path
 from .. import timeline
 from ..checker import lookups, tally
 from ..checker.books import Posting
-from ..checker.changes import every_change_is_told
 from ..checker.desk import sound_requests_are_served
 from ..checker.evidence import Evidence
 from ..checker.history import Instruction
@@ -36,8 +35,8 @@ LOSS = Evidence.read(Path(__file__).parent / "loss")
 DIVIDENDS = Evidence.read(Path(__file__).parent / "dividends")
 FEATURES = Evidence.read(Path(__file__).parent / "features")
 LEAVE = Evidence.read(Path(__file__).parent / "leave")
-RECORDED_FAULTS = {lookups.a_booked_leg_is_told: 11, lookups.look_ups_are_fresh: 2, every_change_is_told: 24}
-"""What was recorded refused look-ups of settled trades or called them overdue, and gave no change for most parts."""
+RECORDED_FAULTS = {lookups.a_booked_leg_is_told: 11, lookups.look_ups_are_fresh: 2}
+"""The release that was recorded refused look-ups of trades that it knew to have settled, or called them overdue."""
 SAMPLES = [
     (SAMPLE, doctoring.DOCTORS),
     (STAGED, doctoring_staged.DOCTORS),
