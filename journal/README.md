@@ -243,6 +243,7 @@ To begin, read [who decides a trade](who-decides-a-trade.md), [the keeper](keepe
 | [What the keeper and the index cost](cost-of-the-keeper-and-index.md) | Does the burst still run, and at what price? |
 | [Bursts and names](bursts-and-names.md) | The first figures for an auction, tight cash, trades by name, live upgrades and a rebuild |
 | [What the fixes of 0.5.0 cost](cost-of-0.5.md) | What do the fixes of 0.5.0 cost at the brief's burst? |
+| [The constants of 0.6.0](constants-of-0.6.md) | With which thresholds for overload, beats and leadership did it ship? |
 | [What 0.6.0 costs](cost-of-0.6.md) | Did its fixes slow the burst? |
 
 ## The checks
