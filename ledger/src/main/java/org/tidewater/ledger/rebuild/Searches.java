@@ -281,7 +281,7 @@ public final class Searches {
         Vouchers.isOne(seek.leg().asset())
             || (awaitsUnknownCash(earlier.seek())
                 && seek.knows() == Message.Seek.Knows.HASH_AND_AMOUNT);
-    return isOwn(earlier) && !mayKnowMore
+    return (isOwn(earlier) && !mayKnowMore)
         ? keyOf(earlier.seek()).equals(keyOf(seek))
         : earlier.seek().equals(seek);
   }
