@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
@@ -232,6 +234,49 @@ class DividendTest extends ActionFixture {
 
     assertThat(dividends()).isEqualTo(Map.of("alpha main", 373L));
     assertThat(held("payer", AGENT, EURO)).isEqualTo(1_000 - 3);
+    assertThat(held("alpha", INCOME, EURO)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {300, 370, 500, 555})
+  void norForALargeOne(long cents) {
+    payByHandAndThenFundThePayingLedger();
+    ActionId id = ActionId.of("DIV-2");
+    long atMillis = net.nowMillis + 20_000;
+    var terms = new ActionTerms(id, terms(ID).type(), SHARE, EURO, cents, 100, atMillis, atMillis, 0);
+    net.apply("M", new CorporateAction.Announce(terms, new LedgerName("payer")));
+    net.pass(30_000);
+    assertThat(net.apply("M", new CorporateAction.Pay(id, cents))).isEqualTo(Result.DONE);
+    net.pass(120_000);
+
+    assertThat(dividends()).isEqualTo(Map.of("alpha main", 370 + cents));
+    assertThat(held("payer", AGENT, EURO)).isEqualTo(1_000 - cents);
+    assertThat(held("alpha", INCOME, EURO)).isZero();
+  }
+
+  @Test
+  void whatWasRaisedBeforeAnActionIsPaidByHandGoesToTheNext() {
+    fundAgent(350);
+    announce();
+    pay();
+    net.pass(15_000);
+    long raised = held("alpha", INCOME, EURO);
+    assertThat(raised).isPositive();
+    net.fund("alpha", EURO, 370);
+    move("alpha", MAIN, INCOME, EURO, 370);
+    net.pass(100);
+    fundAgent(650);
+
+    ActionId id = ActionId.of("DIV-2");
+    long atMillis = net.nowMillis + 90_000;
+    var terms = new ActionTerms(id, terms(ID).type(), SHARE, EURO, 500, 100, atMillis, atMillis, 0);
+    net.apply("M", new CorporateAction.Announce(terms, new LedgerName("payer")));
+    net.pass(100_000);
+    assertThat(net.apply("M", new CorporateAction.Pay(id, 500))).isEqualTo(Result.DONE);
+    net.pass(120_000);
+
+    assertThat(dividends()).isEqualTo(Map.of("alpha main", 870L));
+    assertThat(held("payer", AGENT, EURO)).isEqualTo(500);
     assertThat(held("alpha", INCOME, EURO)).isZero();
   }
 

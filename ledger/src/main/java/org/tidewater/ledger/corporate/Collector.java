@@ -52,6 +52,7 @@ final class Collector {
   private final Rebuild rebuild;
   private final Notices notices;
   private final Till till;
+  private final IncomeCash incomeCash;
   private final Sales sales;
   private final OwnInstructions instructions;
   private final Map<HashLock, Asking> asking = new TreeMap<>();
@@ -76,6 +77,7 @@ final class Collector {
     this.rebuild = rebuild;
     this.notices = notices;
     this.till = till;
+    this.incomeCash = new IncomeCash(context, till);
     this.instructions = instructions;
   }
 
@@ -87,17 +89,13 @@ final class Collector {
   }
 
   /** Asks for the cash that these actions need. Returns when it is next to be called. */
-  long run(List<Distribution> due) {
+  long run(List<Distribution> due, boolean mayLackSales) {
     asking.values().removeIf(this::hasEnded);
     long nowMillis = context.nowMillis();
-    Map<Asset, Long> lacking = new TreeMap<>();
-    due.stream()
-        .filter(one -> !one.isFunded())
-        .forEach(one -> lacking.merge(one.voucher(), till.left(one), Collector::sum));
-    long nextMillis = context.config().isFund() ? collect(due) : sell(lacking);
+    long nextMillis = context.config().isFund() ? collect(due) : sell(due, mayLackSales);
     Link parent = requireNonNull(notices.parent());
     asking.replaceAll(
-        (_, one) -> one.nextMillis() <= nowMillis ? repeat(one, parent, lacking) : one);
+        (_, one) -> one.nextMillis() <= nowMillis ? repeat(one, parent, due) : one);
     return asking.values().stream().mapToLong(Asking::nextMillis).reduce(nextMillis, Math::min);
   }
 
@@ -113,10 +111,10 @@ final class Collector {
                 .equals(ticket.hash()));
   }
 
-  private Asking repeat(Asking one, Link parent, Map<Asset, Long> lacking) {
+  private Asking repeat(Asking one, Link parent, List<Distribution> due) {
     Leg leg = one.ticket().leg();
     boolean isWanted =
-        context.config().isFund() || leg.amount().units() <= lacking.getOrDefault(leg.asset(), 0L);
+        context.config().isFund() || leg.amount().units() <= incomeCash.lacking(leg.asset(), due);
     long nowMillis = context.nowMillis();
     long expiryMillis = context.ladder().expiryMillis(one.ticket().deadline());
     if (isWanted
@@ -134,13 +132,17 @@ final class Collector {
    * Sells one piece of each voucher at a time, while its own actions lack cash. Returns when it
    * could next start a sale.
    */
-  private long sell(Map<Asset, Long> lacking) {
+  private long sell(List<Distribution> due, boolean mayLackSales) {
     sellsFromMillis.keySet().removeIf(voucher -> till.unsold(voucher) == 0);
     long nextMillis = Timers.NEVER;
     for (var next : List.copyOf(sellsFromMillis.entrySet())) {
       Asset voucher = next.getKey();
       Asset currency = Vouchers.currencyOf(voucher);
-      long wanted = lacking.getOrDefault(voucher, 0L);
+      long wanted = incomeCash.lacking(voucher, due);
+      if (!mayLackSales && isAtRest(voucher)) {
+        // At once, since a ticket from before a payment by hand may yet be bought.
+        till.sellAtMost(voucher, wanted);
+      }
       if (currency == null
           || wanted == 0
           || asking.values().stream().anyMatch(one -> one.ticket().leg().asset().equals(voucher))) {
@@ -149,18 +151,25 @@ final class Collector {
       if (context.nowMillis() < next.getValue()) {
         nextMillis = Math.min(nextMillis, next.getValue());
       } else if (context.aftermath().unbooked(voucher) != 0
-          || !sellPiece(voucher, currency, wanted)) {
+          || !sellPiece(voucher, currency, wanted, mayLackSales)) {
         nextMillis = Math.min(nextMillis, context.nowMillis() + FIRST_REPEAT_MILLIS);
       }
     }
     return nextMillis;
   }
 
+  /** Whether no cash can have come ahead of the vouchers that it pays for. */
+  private boolean isAtRest(Asset voucher) {
+    return till.income().available(voucher) == till.income().balance(voucher)
+        && context.aftermath().unbooked(voucher) == 0
+        && !rebuild.searches().areNeeded();
+  }
+
   static long sum(long first, long second) {
     return first + second < 0 ? Long.MAX_VALUE : first + second;
   }
 
-  private boolean sellPiece(Asset voucher, Asset currency, long wanted) {
+  private boolean sellPiece(Asset voucher, Asset currency, long wanted, boolean mayLackSales) {
     long units = Pieces.draw(Math.min(till.unsold(voucher), wanted), sales.draw("piece", voucher));
     Leg vouchers = new Leg(voucher, new Amount(units));
     Order.Settle order =
@@ -175,8 +184,10 @@ final class Collector {
     if (!sales.isUnmade(vouchers)) {
       return false;
     }
-    // No sale is under way now, so any beyond that are left from an action that was paid by hand.
-    till.sellAtMost(voucher, wanted);
+    if (!mayLackSales) {
+      // No sale is under way, so any beyond that are left from an action that was paid by hand.
+      till.sellAtMost(voucher, wanted);
+    }
     return ask("sale", order, sales.nextSecret(voucher), vouchers);
   }
 

@@ -400,7 +400,7 @@ public final class CorporateActions implements RecordDates {
       looksAgain |= !sales.handDownPurchases(depository::payerOf);
     }
     latePauses.follow(incomeCash.setCashAside(due(), mayLackSales));
-    dueMillis = Math.min(dueMillis, collects ? collector.run(due()) : Timers.NEVER);
+    dueMillis = Math.min(dueMillis, collects ? collector.run(due(), mayLackSales) : Timers.NEVER);
     dueMillis = Math.min(dueMillis, Math.min(payout.run(due()), latePauses.tidy()));
     held.set(0);
     for (Distribution one : due()) {

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.corporate;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,16 +21,8 @@ record IncomeCash(Context context, Till till) {
    * @param mayLackSales whether some cash may be that of a lost sale which is not yet booked whole
    */
   List<Distribution> setCashAside(List<Distribution> due, boolean mayLackSales) {
-    Map<Asset, Long> spare = new TreeMap<>();
-    Map<Asset, Long> owed = new TreeMap<>();
-    for (Distribution one : due) {
-      spare.computeIfAbsent(one.terms().currency(), till.income()::balance);
-      if (one.isFunded()) {
-        spare.merge(one.terms().currency(), -till.left(one), Long::sum);
-      } else if (one.secret == null) {
-        owed.merge(one.voucher(), till.left(one), Collector::sum);
-      }
-    }
+    Map<Asset, Long> spare = spareAfter(due);
+    Map<Asset, Long> owed = owedFor(due);
     List<Distribution> waiting =
         due.stream().filter(one -> !one.isFunded() && one.secret == null).toList();
     for (Distribution one : waiting) {
@@ -36,7 +30,7 @@ record IncomeCash(Context context, Till till) {
       long cash = spare.getOrDefault(one.terms().currency(), 0L);
       long raised = owed.getOrDefault(one.voucher(), 0L) - till.unsold(one.voucher());
       // Beyond what its own vouchers have raised, it may take what somebody has put there by hand.
-      long byHand = mayLackSales ? 0 : cash - raisedByOthers(one, owed);
+      long byHand = mayLackSales ? 0 : cash - raisedByOthers(one.voucher(), owed);
       if (context.config().role() != Role.INSTITUTION
           || left <= Math.max(0, Math.max(Math.min(cash, raised), byHand))) {
         one.fundedMillis = Math.max(1, context.nowMillis());
@@ -47,12 +41,45 @@ record IncomeCash(Context context, Till till) {
     return waiting.stream().filter(Distribution::isFunded).toList();
   }
 
+  /** What the actions of this voucher need beyond all the cash that they could take already. */
+  long lacking(Asset voucher, List<Distribution> due) {
+    Map<Asset, Long> owed = owedFor(due);
+    if (!owed.containsKey(voucher)) {
+      return 0;
+    }
+    long cash = spareAfter(due).getOrDefault(requireNonNull(Vouchers.currencyOf(voucher)), 0L);
+    long theirs = Math.max(0, Math.max(0, cash) - raisedByOthers(voucher, owed));
+    return Math.max(0, owed.get(voucher) - theirs);
+  }
+
+  /** The cash in each currency that no funded action has yet to pay out. */
+  private Map<Asset, Long> spareAfter(List<Distribution> due) {
+    Map<Asset, Long> spare = new TreeMap<>();
+    for (Distribution one : due) {
+      spare.computeIfAbsent(one.terms().currency(), till.income()::balance);
+      if (one.isFunded()) {
+        spare.merge(one.terms().currency(), -till.left(one), Long::sum);
+      }
+    }
+    return spare;
+  }
+
+  /** What the actions of each voucher that are not funded have to pay. */
+  private Map<Asset, Long> owedFor(List<Distribution> due) {
+    Map<Asset, Long> owed = new TreeMap<>();
+    due.stream()
+        .filter(one -> !one.isFunded() && one.secret == null)
+        .forEach(one -> owed.merge(one.voucher(), till.left(one), Collector::sum));
+    return owed;
+  }
+
   /** A voucher that is locked counts as sold, since the cash of a sale may come first. */
-  private long raisedByOthers(Distribution one, Map<Asset, Long> owed) {
+  private long raisedByOthers(Asset voucher, Map<Asset, Long> owed) {
+    Asset currency = requireNonNull(Vouchers.currencyOf(voucher));
     return owed.entrySet().stream()
         .filter(other ->
-            !other.getKey().equals(one.voucher())
-                && one.terms().currency().equals(Vouchers.currencyOf(other.getKey())))
+            !other.getKey().equals(voucher)
+                && currency.equals(Vouchers.currencyOf(other.getKey())))
         .mapToLong(other -> Math.max(0, other.getValue() - unlocked(other.getKey())))
         .reduce(0, Collector::sum);
   }
