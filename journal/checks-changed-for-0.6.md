@@ -2,7 +2,7 @@
 
 [Epochs](epochs.md), the new rules for cards and for reopening, and link level 3 changed many older checks. A check may be replaced only by one as strict, or deleted only if its rule is gone.
 
-These verdicts are a model's reading of the diffs from `6aef3980` to `efbfb646`, and from `209e52e2` to `fa25cf80`. A second model read from there to `71504c66`. Neither wrote any of those changes. They ran only what is [listed below](#what-was-run). "Scripts" are tests on real processes that are kept outside this repository. The changes since `eecf645c` have [a section of their own](#the-smaller-core).
+These verdicts are a model's reading of the diffs from `6aef3980` to `efbfb646`, and from `209e52e2` to `fa25cf80`. A second model read from there to `71504c66`. Neither wrote any of those changes. They ran only what is [listed below](#what-was-run). "Scripts" are tests on real processes that are kept outside this repository. The changes since `eecf645c` have [a section of their own](#the-smaller-core), and so have [those since `b206a44f4`](#the-last-changes). A remedy has not been applied unless its row says so.
 
 ## Weaker
 
@@ -10,17 +10,17 @@ These verdicts are a model's reading of the diffs from `6aef3980` to `efbfb646`,
 
 | Check | What it now lets through | Remedy |
 |---|---|---|
-| Script `cancelled-purchase-takes-legs`, `QuarantineTest`'s rivals, and the simulator's replaced instructions | The cancelled purchase used to come first, and did not settle. Now it is claimed last, or never. `ClaimTest` claims it first again. It still takes the legs if the parent lost the same span, or 0.5.0 made the lock | That part is [an open bug](bugs/first-claim-takes-legs.md), with an expected failure. Have the script and the simulator claim in both orders |
+| Script `cancelled-purchase-takes-legs`, `QuarantineTest`'s rivals, and the simulator's replaced instructions | The cancelled purchase used to come first, and did not settle. Now it is claimed last, or never. `ClaimTest` claims it first again. It still takes the legs if the parent lost the same span, or 0.5.0 made the lock | That part is [an open bug](bugs/first-claim-takes-legs.md), with an expected failure. The script now claims in both orders. The simulator still does not |
 | `PactTest.oneThatHasPledgedWaitsForItsPartnerOrAnOperator` | It is new, and demands a stall that 0.5.0 did not have. If two replicas make [a pact](pact.md#the-price) over one that lives, and one of them dies before the third is heard again, two live replicas of three wait for a vouch | Half done. A pact now needs a refused call, and not only a closed connection. What is left is [an open bug](bugs/pact-outlives-partner.md), with an expected failure |
 
 ### The check sees less
 
 | Check | What it now lets through | Remedy |
 |---|---|---|
-| Script `cancelled-sale-takes-guess` | The cancelled sale is now claimed last, so a fault in the other order would pass. There is none today: claimed first, it got `not_found` | Claim it first |
+| Script `cancelled-sale-takes-guess` | The cancelled sale is now claimed last, so a fault in the other order would pass. There is none today: claimed first, it got `not_found` | Done. It is claimed both before and after the other |
 | `RunbooksTest`, two restores | Waiting trades had 60 s, and have the test's whole 300 s. The old limit also timed a dozen JVMs' starts, which nothing promises. But a ledger that takes minutes to go on after its restore now passes | Keep 300 s, and demand that waiting trades settle within 15 s of the ledger's reopening |
 | `Trust.explains` and `NightShift.EXPECTED` | `unproved_start` is excused in every seed. Seeds had just caught a false one, and the commit that mended it added the excuse | Excuse it only at a ledger whose replicas have all restarted |
-| `LostBooks`: a root on old disks | Such a root may answer old requests before its rebuild, if its disks lack no answer. The excuse is left for a root that [no child could show a seal](root-seal.md#what-is-left). Any cut link, killed leader or lost neighbour counts, even if another child could speak. A false outcome still fails a seed | Ask whether the children that saw the settlement could speak. Give the known issue an expected failure, since both of its old ones now pass |
+| `LostBooks`: a root on old disks | Such a root may answer old requests before its rebuild, if its disks lack no answer. The excuse is left for a root that [no child could show a seal](root-seal.md#what-is-left). Any cut link, killed leader or lost neighbour counts, even if another child could speak. A false outcome still fails a seed | Ask whether the children that saw the settlement could speak. The known issue has an expected failure again, in `RestoredTogetherTest` |
 | `LostBooks`: bookmarks | Half its seeds had none, so old disks served until a link gave them away. Now all have them. An excuse went too, but that way into a rebuild is drawn far less | Draw it again, and excuse only the answers given before the loss was noticed |
 | `LostBooks`: a second loss | A ledger that was once restored always comes back from a backup the second time, never from old disks or a late keeper | Draw those too |
 | Pinned seeds 260, 329, 338, 70288 and 7003562 | The draws have changed, and again with slow keepers and each host's load. So they may no longer reach the bugs that they are named for | Plant each old bug and pin a seed that catches it, or write the case out |
@@ -64,6 +64,8 @@ These verdicts are a model's reading of the diffs from `6aef3980` to `efbfb646`,
 | `ConsoleControlsTest` | As strict | Attempts last ten minutes, so that a click cannot miss one. It tests the page, and asserts the same |
 | `OverloadTest`, `OverloadByNameTest` | Stricter | Each expected failure there has a bound beside it |
 | `AmendmentsTest`, `MatchedControlsTest`, `DeskByNameTest`, `Sese023Test`, `LookUpTest`, `MarksTest`, `ReleaseIT` | As strict, or stricter | Expected failures became plain tests, or a demand was added |
+| `PaperTrail` | Stricter | It lost 340 lines to `RandomDeals`, `OldRequests` and `Claims`. Refused moves used to go again last, or never. Now every request goes again in any order, and must get `books_lost`. Each first answer is still judged. A lost move need no longer be booked in the end, since [that rule is gone](#the-rule-is-gone) |
+| `Resending`, in `bench` | Stricter | `DeskAfterLoss` replaces it. The old one sent again only what had been accepted, and threw on any other refusal than a late one. The new one sends everything, demands `books_lost`, and throws if a settled trade with another ledger cannot be claimed. A move that enters an internal trade anew must now book. A forgotten instruction that is too late to enter anew ends as `lost`, where it was `expired` |
 | The other tests of rebuilds, `Rig`, `TestNetwork` | As strict | They claim where they sent again, and demand the same balances |
 | `ClaimTest`, `RebuildByNameTest`, `RebuildTwiceTest`, `DeniedMatchTest`, `RestoredTogetherTest`, three cases of `OverloadTest` and `OverloadByNameTest` | Stricter | Expected failures became plain tests, with their loads unchanged. Two of them demand `in_suspense` under another refusal's name, or in place of the wrong `not_found` |
 | `MatchJudge.judgeCancelled`, `MatchJudgeTest`, and `LostBooks` after both roots were lost | Stricter | Two excuses went with their bugs |
@@ -108,14 +110,14 @@ These verdicts are a model's reading of the diffs from `6aef3980` to `efbfb646`,
 ## The promises
 
 Up to `efbfb646`, none in `docs/start/promises.md` became weaker. Two are stronger, and one limit went with the quarantine.
-The page lacks two new limits: what was open in the backup ends as `lost`, and an instruction that waits for its claim has no deadline.
+The page lacked two new limits, which it has had since `f41d60334`: what was open in the backup ends as `lost`, and an instruction that waits for its claim has no deadline.
 
 Since then promise 3 allows more restarts. Two others lost something, and have most of it back:
 
 - **Privacy.** Response time hinted at how busy a ledger's machine is. Now only [a packed loop](tempo.md) shows more than in 0.5.0. The page on replication says so, but the promises do not. Nobody has measured how much it shows.
 - **Promise 2.** The pact's stall, above, is narrower and is a known issue. Promise 3 now counts the third replica as failed until the pact has ended.
 
-Up to `fa25cf80`, the known issues gained no row in place of a fix. Each reworded row is narrower than those that it replaces. By `71504c66` they had four more rows, for faults that are still open. One of those [gives a party both legs](bugs/old-books-outlast-their-parent.md).
+Up to `fa25cf80`, the known issues gained no row in place of a fix. Each reworded row is narrower than those that it replaces. By `71504c66` they had four more rows, for faults that are still open. One of those [gave a party both legs](bugs/old-books-outlast-their-parent.md), and has since been mended.
 
 ## What was run
 
@@ -136,7 +138,7 @@ A third model read the diff from `eecf645c` to `8e9f676d`, which also brought pa
 | Check | What it let through | Now |
 |---|---|---|
 | `OverloadTest.threeTimesTheCapacitySettlesAtCapacity` | It failed where turns are long. So in all three cases the lightest seller no longer had to settle a larger share than the heaviest. New bounds covered the other sellers | Both are demanded. Long turns give 25% against 28%, and are [an expected failure](bugs/overload-waits-longer.md) |
-| `FloodTest`'s last retry | The new sale that must be taken got a later deadline. One with 3.25 s left used to be taken, and is now refused | The old case is an expected failure, beside the new one |
+| `FloodTest`'s last retry | The new sale that must be taken got a later deadline. One with 3.25 s left used to be taken, and is now refused | The old case was put back as an expected failure. It has passed since `30d361b4c` |
 | `HistoryTest`'s snapshot | Its limit rose from 8,192 bytes to 9,000 when it reached 8,220 | 8,192 again. It is now 7,901 |
 | `SeedsTest.aRebuiltBankAgreesWithItsParent` | Seed 162 was deleted when its bug was mended, and two scripted cases took its place | It is back, and passes. Its draws may no longer reach that bug |
 | `InstructionFieldsTest`'s form | A field could be missing from the form's script if the reallocation's had it | Only `reallocation` is sought there |
@@ -147,7 +149,7 @@ A third model read the diff from `eecf645c` to `8e9f676d`, which also brought pa
 | Guard | What it lets through | Remedy |
 |---|---|---|
 | A rebuild's test that a payer can pay | It was dropped for vouchers. Two children that invented a transfer gave one of them 1,000,000 vouchers, though no action had been announced. The same lie in shares gave nothing | Half done in `8e9eafdf`, which bounded the gain by what is left to pay. Since [mended](bugs/liars-take-unpaid-vouchers.md) |
-| Rule 12, and the comparison that ends a rebuild | They leave vouchers out. Rule 12 does so for good on a link that has once been restarted, so a later difference there raises no alarm | Leave them out only until the proceeds have been credited again. That has been done for rule 12 |
+| Rule 12, and the comparison that ends a rebuild | They leave vouchers out. Rule 12 does so for good on a link that has once been restarted, so a later difference there raises no alarm | Leave them out only until the proceeds have been credited again. That has been done for rule 12, and not for the comparison |
 | Checksums of postings | Those that wait for [their thread](threads-under-one-log.md) have none, for up to 32 entries and four batches. They used to have none only within a command | Damage there reaches one replica's page. A quiet ledger's last few can wait for long, so write them when it falls idle |
 | Privacy of an institution's own work | [Whether a leader is working](steady-leaders.md) went by all its entries, moves among them. That decides when it hands over, which its parent sees | Mended in `252b1103`, with `WorkingInstitutionTest`. Only a parent's messages count |
 
@@ -183,3 +185,102 @@ A third model read the diff from `eecf645c` to `8e9f676d`, which also brought pa
 | `ByNameTest`, `UnprovedReadsTest`, `OpenApiTypesTest`, fixtures, and two planted bugs | As strict | Only new arguments, words and context |
 
 Each test that was put back was run once, and so was the lie about vouchers. Every other verdict is from reading.
+
+## The last changes
+
+A fourth model read the diff from `b206a44f4` to `c21a22218`. It wrote none of those changes. No test class was deleted, and `trade-budget.txt` did not change.
+
+### Weaker
+
+| Check | What it lets through | Remedy |
+|---|---|---|
+| `NightShift.finish`, in every stage with a loss | It no longer waits for a trade at the cash root that only its payer seeks. That is right until the desks claim. But nothing looks at what is held again afterwards. A trade that stays held passes, unless it keeps an instruction open or a leg in suspense | Demand at the end of the stage that no ledger holds anything |
+| `DividendAmountsTest` | Its rule is gone, but it used to demand the manual's figures exactly. Its new bounds were set after measuring, and are far wider. The manual says that none of two holders is found exactly, with an error of 13%. The test allows 6 of 60, and 5% | Its draws are fixed, so demand the figures |
+| `vouchers.pml`, the last condition | It is new, and was loosened with [the fix for vouchers that were paid by hand](bugs/vouchers-paid-by-hand-are-sold.md). An action may now wait for good if another took the cash that was meant for it. The product does so too, and the manual says so. The model also has no two actions with one voucher, so it missed [the fault below](#found-in-the-code) | Give both actions one voucher in one search |
+| `bench`'s warm-up | No check changed, but the conditions are kinder. From 500,000 trades it lasts 60 s, where that was 20 or 30. It can go on for about 40 s more, at half the rate each time, until a round keeps up. So the replay begins with compiled code and with [slack](backlog-or-overload.md) earned, and shows nothing of [a cold start](bugs/cold-start-expires.md) | Compare builds only under one driver, and give the warm-up with each figure |
+| Planted bugs | A carrier that fills in from another log was not caught in 80 seeds, and was left out. `CarrierTest` catches it. Three older bugs needed new seeds, the latest being 24 | Aim a stage at it |
+
+### As strict, or stricter
+
+| Check | Verdict | Why |
+|---|---|---|
+| The product's audit, `Conservation` | As strict | A root's credit of vouchers may now wait in suspense, since that is the mend. It is accepted only beside an unbooked debit with the same hash and amount, one for one. The totals still count both |
+| Rule 12 | Stricter | It skips a voucher only until its proceeds have been told again, or if they then differed |
+| `DividendJudge`, `Omnibuses`, `RandomNetworks`, `Registrars` | Stricter | There are two paying ledgers, and each must pay exactly what its own actions owe. The judge takes each action's voucher from the depository. The seeds of these stages are other runs than before |
+| `JournalJudge` | As strict | It asks about each action's voucher. It still skips a whole child meanwhile |
+| `PartsJudge`, `ShortTrades` | Stricter | A wrong matched amount now fails. The narrower draws are undone, and the operator rules at the first claim |
+| `Operators` | As strict | About half of the suspensions of a child first try to close it. No closing has been seen to succeed in a seed, so only `ClosureTest` judges that |
+| `SlowParts`, `HostProcess` | Stricter | Half of the seeds with a slow processor list their leaders, so a starved one may leave. No limit changed |
+| `BackOffice` and `DatedTrades` wait for recovery | As strict | Seed 40357 was judged at the instant of healing, before the parent could be asked again. Other stages wait in the same way. An alarm that stays for 1.5 s still fails |
+| `OverloadTest`'s near misses | Stricter | The case at 15 s must now pass. The expected failure and its bound moved to 14 s, which is harder |
+| `FloodTest`, `DividendTest`'s paying ledgers | Stricter | Expected failures became plain tests. The second now demands exact amounts |
+| `DividendRebuildTest`'s two liars | Stricter | It must now pass, and goes on through the payout. The liar is another ledger, and the old pair has a case of its own |
+| `DividendTest.thePassWaitsForRoom`, and one case of `DividendRebuildTest` | As strict | Each lets 10 s pass, since the cash now takes a dozen sales. No assertion changed |
+| `DividendPrivacyTest`'s lots | The rule is gone | It demands the new amounts, and their exact sum. The comparison of two splits is unchanged |
+| `PartsAfterLossTest`, a buyer that lost its match | As strict | The expected failure demanded an amount that the buyer cannot know. It must now show none, and the seller its own |
+| `RebuildByNameTest`, a seller that never comes | Stricter | Its ruling was the bug. The same balances are demanded, also where the buyer's amount differs |
+| `RebuildPrivacyTest`'s vias | Stricter | Each must be exactly what the parent gave |
+| `LoadModel`, the replica's `Machine` | As strict | Their new faults are off in the old cases, and draw nothing there |
+| `ReleaseIT` | Stricter | It also follows the tutorial, and wants a notice for each copied library |
+| The outside check's record times | Stricter | All three must have work within 14 s on both sides again. The depository's wipe has a fourth, and another ledger is wiped too |
+| Its `both_or_neither`, its checks of conservation, and `only_the_party_named` | Stricter | They know `partly_settled`, which used to count as nothing booked |
+| Its fresh reads | As strict | A read may now fall between two parts of a trade, since each has its own hash. It still may not split one settlement |
+| Its `sending_again_is_safe`, and the races that a desk may lose | As strict | Only a reallocation is added |
+| `credit-proceeds-again.patch` | As strict | One line of context |
+| Script `internal-lookup-reaches-parents` | As strict | It allows the same 800 bytes for twice the look-ups, as the median of five rounds. It has not been seen to fail on its old bug |
+| Scripts `desk-counts-others-trades`, `rerun-command-trades-twice` | As strict, or stricter | A desk must see no near miss at all. The second only finds its ticket on another line |
+| `LostWithItsKeeperTest` | New | Its bound rose from a guess of 3,500 ms to 4,250 before it was committed. It takes 3,631, and never ends without the fix |
+| `SpareTest`, `PacketCodecTest`, `LateCopyTest`, `StoredBooksTest`, `ActionTermsTest`, `EntropyTest` and fixtures | As strict | Only new arguments, new cases and a package |
+
+### The promises, rewritten
+
+`a5d054588` put `docs/start/promises.md` into plain sentences. It was compared with its text at `6aef3980`, line by line. None of the six became weaker.
+
+| Line | Verdict |
+|---|---|
+| Promise 2's limits | **Stronger than the product.** The rewrite dropped that starved machines and a site lost under load make outcomes late, and that a funded trade by name can expire on lagging links. All three are still known issues. They are back |
+| Privacy, and [a starved leader](starved-leaders.md) | **Stronger than the product.** Work inside an institution can now make its leader move, which its parents see. It takes a machine that denies the loop two fifths of its time. The page now says so. Privacy's twin runs list no leaders, so they cannot show it |
+| Privacy, and dividends | A new limit, of a new feature. A bank sees its client's proceeds, and the roots can estimate holdings. No split shows. It cannot be turned off |
+| Privacy: an operator may allow parts | A new limit that an owner must choose, and it is off by default. A ledger that has not chosen it sends nothing more |
+| Privacy: a ledger that was short as a whole pauses only "if a desk can see" the trade, where any desk used to do | Narrower, and no weaker. That pause hid the other desks' total from a desk. One that cannot see the trade learns nothing from its timing, and the parent knew of the shortage anyway |
+| Promise 1, the named party | Stronger, and true. It no longer needs both sides on 0.5.0, since a card of 0.4.0 trades only by ticket |
+| When a settlement is final | New, and it agrees with the protocol |
+
+### What 0.5.0 left weaker
+
+[Its verdicts](checks-changed-for-0.5.md) left these open.
+
+| Check | Now |
+|---|---|
+| The outside check's wipe of a neighbour, and its look-ups' 5 s | Restored |
+| `PaperTrail`; `LostBooks`' bookmarks | Restored. The second now draws one way into a rebuild less often, as said above |
+| `Wipe`, and the outside check's `resume` | Restored. A ledger must be drained exactly if it has accepted a loss |
+| Promise 1's named party; `MatchJudge`'s skipped pairs | Restored. A pair that is skipped at rest fails the seed |
+| The quarantine's tests, and promise 2 | The rule is gone. An instruction that waits for its claim still has no deadline |
+| `planted/check` | In part. It demands the promise's name. The circuit's bug is still not planted |
+| Expected failures of overload | Restored in `OverloadTest` and `OverloadByNameTest` |
+| `RebuildTest`, an entry's size | In part. `RebuildSweepsTest` books 2,000 steps an entry, as a leader may. The fixtures still choose the number |
+| `ChannelTest`'s full queue | In part. The count is exact again, but the wait is longer, as said above |
+| `statements_stand`, and the overtaken acceptance | **Not restored.** Both are unchanged |
+| `DisasterTest`'s card | **Not restored.** It still goes to a ledger that lost nothing |
+| `RunbooksTest` | **Not restored.** It has a share of its own, and no crowded run has been timed |
+| A trade of 1.5 through the API; the script of returning-peer-forgets-write | **Not restored** |
+| The closing trade, `bench --wipe`, and the tests that follow rules which promise less | Kept, as was advised |
+
+### Known issues and expected failures
+
+Every row of `docs/start/known-issues.md` has an expected failure, or says that it has no test. Every expected failure has a row. Three are not obvious:
+
+- The row for a counterparty on 0.5.0 is tested by `.ci/check-lost-match`.
+- `old-directories-unnoticed` belongs to the first row under Loss, and `new-ledger-serves-nobody` to the row on a restart of all replicas. Those rows link other pages.
+- The row on starved machines shares the test of sudden slowness. **Nothing tests its collapse under a large overload.**
+
+### Found in the code
+
+The diffs of the vouchers, suspense, parts after a loss, the starved leader, the keeper's fences, fresh reads, admission, `leave` and `close` were read for a wrong answer.
+
+- **A paying ledger could still pay too much after an action was paid by hand.** If its next action fell due while the last ticket still lived, that ticket was bought, and the whole of the new action was then sold as well. It paid 520 for 370, and 700 for 500. A test showed this at `39b306c3e`.
+- A keeper's fence of all still passes only once every file that was unsynced at its start has been synced. A leader that gives up its keeper sooner only becomes uncovered sooner.
+- A fresh read waits at the gate once, and that is after its query. Events are still confirmed one run at a time.
+
+That one test was run. Every other verdict is from reading.
