@@ -243,7 +243,8 @@ class DividendTest extends ActionFixture {
     payByHandAndThenFundThePayingLedger();
     ActionId id = ActionId.of("DIV-2");
     long atMillis = net.nowMillis + 20_000;
-    var terms = new ActionTerms(id, terms(ID).type(), SHARE, EURO, cents, 100, atMillis, atMillis, 0);
+    var terms =
+        new ActionTerms(id, terms(ID).type(), SHARE, EURO, cents, 100, atMillis, atMillis, 0);
     net.apply("M", new CorporateAction.Announce(terms, new LedgerName("payer")));
     net.pass(30_000);
     assertThat(net.apply("M", new CorporateAction.Pay(id, cents))).isEqualTo(Result.DONE);

@@ -94,8 +94,7 @@ final class Collector {
     long nowMillis = context.nowMillis();
     long nextMillis = context.config().isFund() ? collect(due) : sell(due, mayLackSales);
     Link parent = requireNonNull(notices.parent());
-    asking.replaceAll(
-        (_, one) -> one.nextMillis() <= nowMillis ? repeat(one, parent, due) : one);
+    asking.replaceAll((_, one) -> one.nextMillis() <= nowMillis ? repeat(one, parent, due) : one);
     return asking.values().stream().mapToLong(Asking::nextMillis).reduce(nextMillis, Math::min);
   }
 

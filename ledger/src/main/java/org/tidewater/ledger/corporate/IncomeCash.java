@@ -78,8 +78,7 @@ record IncomeCash(Context context, Till till) {
     Asset currency = requireNonNull(Vouchers.currencyOf(voucher));
     return owed.entrySet().stream()
         .filter(other ->
-            !other.getKey().equals(voucher)
-                && currency.equals(Vouchers.currencyOf(other.getKey())))
+            !other.getKey().equals(voucher) && currency.equals(Vouchers.currencyOf(other.getKey())))
         .mapToLong(other -> Math.max(0, other.getValue() - unlocked(other.getKey())))
         .reduce(0, Collector::sum);
   }
