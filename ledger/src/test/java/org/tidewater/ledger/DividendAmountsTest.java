@@ -44,11 +44,11 @@ class DividendAmountsTest {
   @ParameterizedTest
   @CsvSource({
     "1, 1, 60, 0",
-    "2, 1, 6, 5",
-    "2, 100, 40, 0",
-    "4, 1, 3, 10",
-    "15, 1, 3, 10",
-    "15, 100, 3, 10"
+    "2, 1, 0, 12",
+    "2, 100, 24, 5",
+    "4, 1, 0, 20",
+    "15, 1, 0, 17",
+    "15, 100, 1, 25"
   })
   void theMoreHoldersShareACustodianTheLessItsParentCanTell(
       int holders, long lot, int mostExact, double leastMedianPercent) {

@@ -166,6 +166,7 @@ public final class LostBooks {
       registrars.seeOut();
     }
     operators.demandEmptySuspense(_ -> false);
+    operators.demandNothingHeld();
     simulation.heal();
     judgeTheEnd();
   }

@@ -299,6 +299,18 @@ final class NightShift {
     }
   }
 
+  /** Once desks have made their claims, no leg awaits its seller any more. */
+  void demandNothingHeld() {
+    Supplier<List<Rebuild.Held>> left =
+        () ->
+            cluster.topology().names().stream()
+                .flatMap(ledger -> cluster.books(ledger).rebuild().held().stream())
+                .toList();
+    if (!cluster.pollUntil(() -> cluster.isWhole() && left.get().isEmpty(), PATIENCE_MILLIS)) {
+      throw Promise.PROGRESS.broken("desks have claimed, and these are held still: " + left.get());
+    }
+  }
+
   private void reopen(LedgerName ledger) {
     LedgerReader books = cluster.books(ledger);
     Set<Alarm> alarms = books.health(books.nowMillis()).alarms().keySet();

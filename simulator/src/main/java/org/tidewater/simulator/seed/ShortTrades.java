@@ -169,6 +169,7 @@ final class ShortTrades {
         .forEach(this::claim);
     operators.attendTo(trail::isAnswered);
     operators.demandEmptySuspense(_ -> false);
+    operators.demandNothingHeld();
     operators.clearAlarms();
     finish();
   }
