@@ -14,9 +14,9 @@ from ..record import now
 from ..recorder.dividends import record
 from .disasters import Disasters
 from .fleet import Fleet
-from .processes import kill_together, provision
+from .processes import provision
 
-_HELD_FROM, _WIPED_FROM = 10, 2
+_HELD_FROM, _WIPED_FROM = 25, 2
 """Seconds before a record time. The ledger is held early, so that no other fault can put its wipe off."""
 
 
@@ -29,7 +29,7 @@ def run(launcher: Launcher, ledgers: Path, replicas: int, seed: int, rate: float
         strike = partial(_strike, launcher, network, fleet, seed)
         asyncio.run(record(launcher.network_folder, launcher.out, seed, rate, strike))
     finally:
-        kill_together(fleet.programs)
+        fleet.stop()
 
 
 def _strike(launcher: Launcher, network: Network, fleet: Fleet, seed: int, times: list[float], until: float) -> None:

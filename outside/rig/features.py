@@ -18,7 +18,7 @@ from ..record import now
 from ..recorder.features import record
 from .faults import Striker
 from .fleet import Fleet
-from .processes import Api, kill_together, provision
+from .processes import Api, provision
 from .relays import Relays
 from .run import scan_all
 
@@ -34,7 +34,7 @@ def run(launcher: Launcher, ledgers: Path, replicas: int, seed: int, rate: float
         asyncio.run(record(launcher.network_folder, launcher.out, seed, rate, seconds, rig.faults, rig.leave))
         scan_all(launcher.out, network, fleet)
     finally:
-        kill_together(fleet.programs)
+        fleet.stop()
         relays.close()
 
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from ..launcher import Launcher
 from ..record import now
-from .processes import Group, Keeper, Process, Program
+from .processes import Group, Keeper, Process, Program, kill_together
 
 _PATIENCE = 90
 
@@ -30,6 +30,13 @@ class Fleet:
         self._held[ledger] = threading.Lock()
         self.keepers[ledger] = Keeper(launcher, ledger, power)
         self.groups[ledger] = [Process(launcher, ledger, replica, own_clocks, power) for replica in range(replicas)]
+
+    def stop(self) -> None:
+        """A process that was killed from outside logs nothing, so only its exit status can tell."""
+        for program in self.programs:
+            if (status := program.running.poll()) is not None:
+                print(f"{program.name} had already ended, with status {status}", flush=True)
+        kill_together(self.programs)
 
     def can_strike(self, ledger: str) -> bool:
         return not self._held[ledger].locked() and ledger not in self.recovered

@@ -21,7 +21,7 @@ from .disasters import Disasters
 from .faults import Striker
 from .fleet import Fleet
 from .power import build_library
-from .processes import kill_together, provision
+from .processes import provision
 from .relays import Relays
 from .staged import Stage
 
@@ -48,7 +48,7 @@ def run(launcher: Launcher, ledgers: Path, plan: Plan, recorded: Callable[[], No
             fleet.start(launcher, ledger, plan.replicas, plan.wrong_clocks, power)
         _Run(launcher, network, fleet, relays, plan, recorded).record()
     finally:
-        kill_together(fleet.programs)
+        fleet.stop()
         relays.close()
 
 
