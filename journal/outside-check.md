@@ -410,3 +410,39 @@ The trials had six shared cores, at load averages of 50 to 90. All but the last 
 | The same, seed 534309296 | **Most parts gave no change.** A buyer heard of five parts only at the trade's end, 27 s after the first was paid. `266c4866` mended that. The scan also found each of the two ledgers of `leave` named at the other, in its transit account. They are one firm's, so the check allows just that |
 | The same for 18 s, with buyers in parts, seed 734024844 | The same bug. Requests took 2 to 3 s and a part 4 s, and **one trade by name expired unmatched with 16.8 s in hand,** as did a covered part. We put both down to the crowded cores, and did not prove it. Two failures were the check's own: it took the books between two parts for a torn read, and looked up an instruction that had been refused. Three checks had no case |
 | The same for 22 s at 6 a second, at `266c4866`, seed 398068187 | Passed. It is the sample of the unit tests |
+
+## Runs of 0.6.0
+
+All are of `11ecd645`, on 16 cores of a 32-core machine whose other cores were busy. Steal is the whole machine's, as the mean and the worst five seconds.
+
+| Run | Seed | Steal | Trades and transfers | Result |
+|---|---|---|---|---|
+| `run` | 86729390 | 0%; 1% | 32,634 | Passed 83. Seven failovers took 2.41 s |
+| `run --replicas 5` | 201499130 | 0%; 1% | 32,312 | **Failed 2 of 83.** It was not run again, since nothing was mended |
+| `features`, on 8 cores | 89982306 | 4%; 16% | 907 | **Failed 2 of 44:** a paused replica never came back |
+| `dividends`, on the other 8 | 709548960 | 0%; 0% | 910 | **Failed 1 of 10:** the depository was wiped 6 s after its record time, not before |
+| `features --replicas 5` | 596415963 | 4%; 9% | 976 | Passed 44 |
+| `dividends --replicas 5`, with the rig mended | 464179168 | 2%; 4% | 775 | Passed 10 |
+| `features`, started from a shell that stayed, beside that run | 89982306 | 2%; 4% | 707 | Passed 44 |
+
+### Groups of five
+
+Both failures came 17 to 35 s into the load, when about 100 threads were waiting for the machine's cores and it was 7% idle.
+
+**Seven failovers took 3.19 s,** of the 3 s allowed. Each took 383 to 574 ms, against 299 to 410 ms with three. The three that we read in the logs took one term each. We put it down to the cores, as in earlier releases, and have not shown that: it needs a run with more of them.
+
+**One allegement came after 16.1 s,** of the 15 s allowed. It was a sale with a common id from the deepest ledger, instructed 3 s before those failovers. The trade then settled.
+
+| Time to the allegement, around the failovers | Groups of three | Groups of five |
+|---|---|---|
+| With a common id, most of those that waited to be compared | 5.5 to 8 s | 5.5 to 9 s |
+| The worst with a common id | 12.0 s | 16.1 s |
+| The worst with none | 3.6 s | 6.6 s |
+
+So it was no lost message. The wait before a ledger compares the terms of a trade with a common id seems to grow with its route's lag, as in [an open bug](bugs/near-miss-expires-in-lag.md). The manual gave only "five or six seconds", and now has these figures.
+
+### Two failures of the rig
+
+The paused replica ended 0.9 s into its pause, and logged nothing. We suspected the product, and then a stale process id in another test. But the shell that had started the run in the background exited in that second. The same thing done to two `sleep` processes ends the paused one with SIGHUP, and spares the other. The rig now prints the exit status of any process that it finds ended.
+
+The depository's wipe waited for a replica that had been killed 11 s before the record time, and took 14 s to return. The rig now holds that ledger from 25 s before, where it was 10 s, so its leader is struck less often.
