@@ -10,7 +10,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.KeeperStatus.State;
@@ -64,6 +67,32 @@ class AbsentRefereeTest extends KeptNetwork {
     wipe(CSD);
     rig.group(RESERVE).forEach(Machine::start);
     ALL.forEach(ledger -> open(ledger, "served"));
+    assertTrades("later");
+  }
+
+  @Test
+  void whatWaitedForAParentLeavesOnlyOnceTheKeeperKnowsThatItIsHeard() {
+    Orders.expectInVain(rig, SELLER, "due", 15_000);
+    rig.run(2_000);
+    rig.drop = frame -> isBetween(frame, SELLER, CSD) || isBetween(frame, SELLER, RESERVE);
+    restart(SELLER);
+    rig.run(5_000);
+    LedgerReader books = rig.leader(SELLER).replica().inspect();
+    Link link = books.links().get(CSD);
+    rig.runUntil(() -> link.sent() > books.recovery().mostHeldBy(link));
+    rig.run(500);
+
+    keeper.cutOff.add(SELLER);
+    rig.drop = frame -> isBetween(frame, SELLER, RESERVE);
+    rig.runUntil(() -> !books.recovery().isUnheard(CSD));
+    rig.run(50);
+    wipe(SELLER);
+    keeper.cutOff.clear();
+    rig.drop = _ -> false;
+    rig.run(5_000);
+
+    assertThat(rig.leader(SELLER).replica().inspect().recovery().stage())
+        .isEqualTo(Recovery.Stage.SERVING);
     assertTrades("later");
   }
 

@@ -359,6 +359,38 @@ class RestoredTogetherTest {
     assertThat(statusOf(delivery.deliverer())).isEqualTo(Status.LOCKED);
   }
 
+  @Test
+  void norDoesAnInstitutionOnceItsParentsHaveABookmark() {
+    assertThat(rollBackADeliveryToTheFund(100)).isEqualTo(Status.LOCKED);
+    assertThat(recovery("alice").stage()).isEqualTo(Stage.HALTED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "old-institution-serves-beside-fund",
+      withExceptions = AssertionFailedError.class)
+  void norBeforeTheyHaveOne() {
+    assertThat(rollBackADeliveryToTheFund(0)).isEqualTo(Status.LOCKED);
+  }
+
+  /** Strikes this long after the fund has booked it, and returns what the institution says later. */
+  private Status rollBackADeliveryToTheFund(int afterMillis) {
+    start(withFund().bookmarked(), 1);
+    LedgerName alice = sim.ledger("alice");
+    Deal delivery = sim.transfer("alice", "fund", SHARES, 10);
+    sim.runUntilSent("fund", Message.Claim.class);
+    Map<SimulatedMachine, Drive.Moment> moments = new HashMap<>();
+    sim.cluster().group(alice).forEach(one -> moments.put(one, one.drive().remember()));
+    sim.clients().stopFollowing();
+    sim.runUntil("the fund books it", () -> statusOf(delivery.receiver()) == Status.SETTLED);
+    sim.runFor(afterMillis);
+
+    sim.oracle().transcript().stop();
+    sim.faults().ofKeepers().rollBack(alice, one -> requireNonNull(moments.get(one))).heal();
+    sim.runFor(2 * LONG_ENOUGH_MILLIS);
+    return statusOf(delivery.deliverer());
+  }
+
   private boolean isFoundOut(LedgerName root) {
     return !recovery(root.value()).isServing() || recovery(root.value()).mayBeRebuilt();
   }

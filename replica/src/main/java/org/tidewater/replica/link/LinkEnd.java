@@ -67,6 +67,12 @@ public final class LinkEnd {
   private boolean stalled;
   private boolean proposedStalled;
 
+  /** Whether books that come back from the keeper may still take this parent for unheard. */
+  private boolean wasUnheard;
+
+  /** An entry by which it has been heard again. */
+  private long heardIndex = NEVER;
+
   // Inward.
   private final Deque<MessageRun> unproposed = new ArrayDeque<>();
   private long proposed;
@@ -122,6 +128,13 @@ public final class LinkEnd {
     followRestart();
     clearance.update(link.sent(), applied, released);
     receipts.update(link.received(), applied, cleared);
+    if (isLoggedUnheard()) {
+      wasUnheard = true;
+      heardIndex = NEVER;
+    } else if (wasUnheard) {
+      heardIndex = Math.min(heardIndex, applied);
+      wasUnheard = cleared < heardIndex;
+    }
   }
 
   /** How many of the neighbour's messages are here, committed or not. */
@@ -282,6 +295,10 @@ public final class LinkEnd {
   }
 
   private boolean isUnheard() {
+    return wasUnheard || isLoggedUnheard();
+  }
+
+  private boolean isLoggedUnheard() {
     return !toChild && ledger.recovery().isUnheard(link.neighbour());
   }
 
