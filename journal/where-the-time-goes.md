@@ -171,6 +171,11 @@ The machines were new again, and lost more to other tenants: 9% on average, and 
 - **The late parties that were printed were on one robbed machine.** It was full, lost 30 to 48% to other tenants, and had just won both ledgers' elections. Their turns took up to 1.2 s. Small leaves run at a lower priority, which may have starved them further, and gained nothing that we could measure.
 - The depository's leader took twice its follower's time on a machine with little stolen. We have not traced that.
 
+## Larger machines, at `b206a44f4`
+
+**The question.** Threads wait for a core although a third of the cores are idle. Do 64 machines of 8 cores, which pool them better, shorten that wait? And up to what rate does the p99 stay within 1 s while a site is away?
+One machine has neither the tunnels nor the distance, and a slice has deeper routes and no busy root.
+
 ## What stands in the way
 
 | Aim | What holds it | The measurement |
