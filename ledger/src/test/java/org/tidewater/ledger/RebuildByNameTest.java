@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.TestNetwork.Hop;
 import org.tidewater.ledger.command.ByName;
@@ -206,6 +207,22 @@ class RebuildByNameTest extends RebuildFixture {
     assertPaid(400, orders);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {390, 410})
+  void noOperatorCanBookTheAmountThatOnlyTheBuyerClaims(long cents) {
+    Map<String, Command.Instruct> orders = settleAndForgetTheCash(cents, "");
+    claimAt("beta", orders);
+    HashLock hash = heldAtCashRoot().getFirst().hash();
+
+    Result tooSoon = net.apply("C", new Clearing.Decide(hash, true));
+
+    assertThat(omnibus("C", "bank2", EURO)).isEqualTo(1_000);
+    assertThat(tooSoon).isEqualTo(new Result.Refused(Refusal.AMOUNT_UNPROVED, Field.HASH));
+    claimAt("alpha", orders);
+    decideThatItSettled();
+    assertPaid(400, orders);
+  }
+
   @Test
   void noOperatorCanRefundATradeThatTheOtherRootHasBooked() {
     Map<String, Command.Instruct> orders = settleAndForgetTheCash(390, "");
@@ -275,13 +292,17 @@ class RebuildByNameTest extends RebuildFixture {
     assertSettled(claim("beta", purchase));
   }
 
-  @Test
-  void ifTheSellerNeverComesOnlyTheOperatorCanTakeTheBuyersAmount() {
-    Map<String, Command.Instruct> orders = settleAndForgetTheCash(400, "");
+  @ParameterizedTest
+  @ValueSource(longs = {400, 390})
+  void ifTheSellerNeverComesTheOperatorStatesItsAmount(long buyersCents) {
+    Map<String, Command.Instruct> orders = settleAndForgetTheCash(buyersCents, "");
     claimAt("beta", orders);
     assertThat(net.balance("beta", EURO)).isEqualTo(1_000);
 
-    decideThatItSettled();
+    HashLock hash = heldAtCashRoot().getFirst().hash();
+    assertThat(net.apply("C", new Clearing.StateLeg(hash, new Leg(EURO, new Amount(400)))))
+        .isEqualTo(Result.DONE);
+    net.pass(1_000);
 
     assertSettled(claim("beta", orders.get("beta")));
     claimAt("alpha", orders);

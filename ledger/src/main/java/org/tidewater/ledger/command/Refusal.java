@@ -113,6 +113,9 @@ public enum Refusal {
   CARDS_CHANGED("the cards changed while this request was on its way; send it again"),
   TOO_MANY_CARDS("the ledger has reached its limit of 4,096 counterparties"),
   NOT_A_CHILD("this ledger has no child of that name"),
+  CHILD_HOLDS("that child's omnibus is not empty"),
+  CHILD_HAS_WORK("that child still has an EXPECT or a lock open"),
+  CHILD_IS_OWED("a corporate action, or a settlement in suspense, may yet credit that child"),
   /** Worth retrying. */
   OVERLOADED("the network or this ledger has more work than it can carry"),
   /** Worth retrying once an operator has acted. */
@@ -237,7 +240,10 @@ public enum Refusal {
   VOUCHER("only a corporate action issues vouchers, and only the income account sells them"),
   PROCEEDS_TO_COME(
       "this ledger was rebuilt, and has yet to book a corporate action's vouchers again"),
-  AMOUNT_NOT_LOST("no settled trade with this hash lacks its amount here");
+  AMOUNT_NOT_LOST("no settled trade with this hash lacks its amount here"),
+  AMOUNT_UNPROVED(
+      "nothing was booked: no claim proves its amount, since a buyer may have paid another than"
+          + " its own. Wait for the seller's claim, or ask the seller and give the asset and amount");
 
   private final String explanation;
 

@@ -12,7 +12,6 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.protocol.value.Asset;
-import org.tidewater.protocol.value.Vouchers;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -77,8 +76,7 @@ final class Till {
 
   /** Vouchers stop at an institution, which pays in cash. */
   Asset paidIn(Distribution one) {
-    Asset currency = one.terms().currency();
-    return context.config().role() == Role.INSTITUTION ? currency : Vouchers.of(currency);
+    return context.config().role() == Role.INSTITUTION ? one.terms().currency() : one.voucher();
   }
 
   /** The depository issues what it pays. */

@@ -218,6 +218,7 @@ public final class Refusals {
           BOTH_SIDES,
           NOT_IN_SUSPENSE,
           DECIDED_ELSEWHERE,
+          AMOUNT_UNPROVED,
           NOBODY_SAW_IT_SETTLE ->
           ErrorCode.REBUILD_CONFLICT;
       case SUSPENSE_ACCOUNT, INCOME_ACCOUNT, VOUCHER -> ErrorCode.INVALID_VALUE;
@@ -233,6 +234,7 @@ public final class Refusals {
       case TOO_MANY_ACTIONS -> ErrorCode.TOO_MANY_ACTIONS;
       case WRONG_TOTAL -> ErrorCode.WRONG_TOTAL;
       case PROCEEDS_TO_COME -> ErrorCode.IN_SUSPENSE;
+      case CHILD_HOLDS, CHILD_HAS_WORK, CHILD_IS_OWED -> ErrorCode.CHILD_NOT_EMPTY;
       case NOT_A_CHILD -> ErrorCode.NOT_A_CHILD;
       // The server draws the secret, so a bad one is no fault of the client's.
       case BAD_SECRET -> ErrorCode.INTERNAL_ERROR;

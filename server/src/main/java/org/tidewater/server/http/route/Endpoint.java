@@ -2,6 +2,9 @@ package org.tidewater.server.http.route;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.command.Rights;
 import org.tidewater.server.http.connection.RequestOrder;
@@ -95,6 +98,7 @@ public enum Endpoint {
   SWITCH("POST", "upgrade/switch"),
   UNSTAGE("POST", "upgrade/cancel"),
   SUSPEND("POST", "suspend"),
+  CLOSE_CHILD("POST", "children/close"),
   DRAIN("POST", "drain"),
   RESUME("POST", "resume"),
   INTRODUCTION("GET", "introduction"),
@@ -120,7 +124,8 @@ public enum Endpoint {
   VOUCH("POST", "vouch"),
   VOUCH_FOR_CLOCKS("POST", "clocks/vouch");
 
-  private static final Endpoint[] ALL = values();
+  private static final Map<String, List<Endpoint>> BY_PATH =
+      Stream.of(values()).collect(Collectors.groupingBy(Endpoint::path));
   private static final String BY_REFERENCE = "instructions/";
 
   private final String method;
@@ -140,11 +145,9 @@ public enum Endpoint {
             : BY_REFERENCE
                 + "{reference}"
                 + path.substring(BY_REFERENCE.length() + reference.length());
-    List<Endpoint> found = new ArrayList<>(2);
-    for (Endpoint endpoint : ALL) {
-      if (endpoint.path.equals(path) || endpoint.path.equals(template)) {
-        found.add(endpoint);
-      }
+    List<Endpoint> found = new ArrayList<>(BY_PATH.getOrDefault(path, List.of()));
+    if (!template.equals(path)) {
+      found.addAll(BY_PATH.getOrDefault(template, List.of()));
     }
     return found;
   }
@@ -181,7 +184,7 @@ public enum Endpoint {
 
   public boolean isForOperators() {
     return switch (this) {
-      case INTRODUCTION, ADMIT, PUBLISH_CARD, PEERS -> true;
+      case INTRODUCTION, ADMIT, CLOSE_CHILD, PUBLISH_CARD, PEERS -> true;
       case PROCESS, AUDIT, RAISE_LIMIT, PREPARE_RAISE -> true;
       case CREDENTIALS, ISSUE_CREDENTIAL, REVOKE_CREDENTIAL -> true;
       case CONDITION, BACKUP, HAND_OVER, SUSPEND, DRAIN, RESUME, EXCUSE -> true;
@@ -263,7 +266,7 @@ public enum Endpoint {
       case LOOK_UP, ADVICE -> List.of("client", "consistency");
       case CANCEL, CONFIRMATION -> List.of("client");
       case PRIORITISE -> List.of("client", "priority_revision");
-      case SUSPEND -> List.of("suspension_revision");
+      case SUSPEND, CLOSE_CHILD -> List.of("suspension_revision");
       case DRAIN -> List.of("drain_revision");
       case RESUME -> List.of("suspension_revision", "drain_revision");
       case CLEAR_ALARMS -> List.of("alarm_revision");
