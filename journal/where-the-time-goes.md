@@ -176,6 +176,24 @@ The machines were new again, and lost more to other tenants: 9% on average, and 
 **The question.** Threads wait for a core although a third of the cores are idle. Do 64 machines of 8 cores, which pool them better, shorten that wait? And up to what rate does the p99 stay within 1 s while a site is away?
 One machine has neither the tunnels nor the distance, and a slice has deeper routes and no busy root.
 
+**They were worse.** Other tenants took 19% of these machines on average, and up to 69%, against 4 to 10% of the smaller ones. So the run does not show what pooling alone would gain.
+
+`full-spikes --rate 100000 --seconds 60` settled 95% of the ideal count with a p50 of 1,089 ms. Then `full-stairs --rate 40000 --seconds 150` ran with north cut off from its 13th second. Every check held in both, and nobody was late.
+
+| Offered without north, a second | 14,500 | 29,000 | 44,000 | 58,000 | 73,000 |
+|---|---|---|---|---|---|
+| p50, ms | 1,930 | 1,990 | 1,820 | 1,690 | 1,740 |
+| The replicas' cores | 120 | 126 | 134 | 139 | 143 |
+
+- **The wait did not depend on the rate.** The fixed cost alone filled the two sites that were left. So no lower rate would meet the limit of 1 s on such machines.
+- **The wait for a core followed the theft.** Where under 5% was stolen, threads waited half as long as they ran. At 20% they waited twice as long, and at 50% six times.
+- **418,000 sides were refused for nothing,** from the lowest rate on, and only 93% of the ideal count settled. The door took a standing lag for a queue. [That is mended](one-controller.md).
+- A wrong guess: that all of a machine's processes beat in one phase. Each counts from its own start.
+
+## The target's run
+
+**The question.** The door no longer refuses for a standing lag, and a starved leader hands over. What does the target's whole run give: ten minutes at 100,000 a second with spikes, and north cut off for two of them? Do memory, disks or the wait drift over 60 million trades?
+
 ## What stands in the way
 
 | Aim | What holds it | The measurement |
