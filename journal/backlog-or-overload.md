@@ -1,6 +1,6 @@
 # A backlog or an overload
 
-**Decision: a route that has been carrying its load has slack. While it does, its window and its door both put up with more lag. A guess goes on if its counterparty comes as it ends.** [The manual](../docs/internals/overload.md#a-backlog-or-an-overload) has the rules. They came in `7f3d8a1c`.
+**Decision: a route that has been carrying its load has slack. While it does, its window and its door both put up with more lag. A guess goes on if its counterparty comes as it ends.** [The manual](../docs/internals/overload.md#a-backlog-or-an-overload) has the rules. They came in `30d361b4`.
 
 ## The problem
 
@@ -50,6 +50,8 @@ Four changes to guesses were not run one by one. Together, in four cases with la
 | The build before it | 99.9% | 1.01 |
 
 So at equal speed, slack refuses about a quarter as much. Those that it takes wait longer: the median was 3.4 s against 2.6.
+
+Slack must not cost trades when the network really does slow down. So we took three of the four cores away for 12 s at 2,000 a second, and two at 4,000. We also offered 4,000 a second to cold processes with both compilers. In each of those three runs every check held, and no accepted trade expired.
 
 ## What failed
 
