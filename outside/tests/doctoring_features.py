@@ -63,6 +63,12 @@ def a_covered_part_is_left(record: Evidence) -> None:
         told["settled_quantity"] = told["settled"][0]["quantity"]
 
 
+@caught_by(parts.a_buyer_pays_for_what_it_can, into=DOCTORS)
+def a_buyer_takes_too_few(record: Evidence) -> None:
+    buyer = next(s for s in record.named if s.purpose == "buyer-in-parts" and s.lead is not s and s.parts)
+    retell(record, buyer, status="expired")
+
+
 @caught_by(parts.parts_need_both_sides, into=DOCTORS)
 def a_whole_trade_goes_in_parts(record: Evidence) -> None:
     for side in next(side for side in record.named if side.purpose == "stays-whole").sides:
@@ -153,8 +159,8 @@ def a_part_gives_no_change(record: Evidence) -> None:
 
 @caught_by(changes.every_change_is_told, into=DOCTORS)
 def an_outcome_is_told_twice(record: Evidence) -> None:
-    page = _closing_page(record, "cancelled")
-    page.append(next(change for change in page if "cancelled" in str(change)))
+    page = _closing_page(record, "partly_settled")
+    page.append(next(change for change in page if "partly_settled" in str(change)))
 
 
 @caught_by(leaving.only_the_successor_learns_the_accounts, into=DOCTORS)
