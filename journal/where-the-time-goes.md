@@ -144,6 +144,16 @@ The machines were new again, and lost more to other tenants: 9% on average, and 
 
 **The run at 60,000 with north cut off for 42 s failed:** 231 parties were told up to 5.7 s late. 32 accepted trades expired, 439,000 sides were refused, and 96% of the ideal count settled. Nothing was lost or half done.
 
+The first run settled 95,060 a second, and the p99 of each ten seconds was 1,121 to 1,948 ms. Funding its 10.5 million holdings took 68 s, and the warm-up 81 s. The second followed on the same network, and settled 54,850 a second for 150 s.
+
+| The second run, in spans of 10 s | p50, s | p99, s |
+|---|---|---|
+| The first | 0.6 | 1.2 |
+| The next two, with the depository's leader robbed | 1.2 to 2.3 | Over 1% were refused |
+| The cut | 1.2 to 1.8 | 4.6 at best |
+| 20 s as north returns | 1.1 to 1.5 | Over 1% were refused |
+| The last 60 s | 0.9, falling to 0.5 | 1.9, falling to 1.1 |
+
 | | `58c030431` | `2754d6d7a` | The limit |
 |---|---|---|---|
 | 12 million trades with spikes to 182,000 | Not run | 121 s; p50 684 ms; p99 1,641 | 120 s; 70; 110 |
@@ -194,13 +204,107 @@ One machine has neither the tunnels nor the distance, and a slice has deeper rou
 
 **The question.** The door no longer refuses for a standing lag, and a starved leader hands over. What does the target's whole run give: ten minutes at 100,000 a second with spikes, and north cut off for two of them? Do memory, disks or the wait drift over 60 million trades?
 
+A first attempt, at `42a6e637b`, ended after 15 s of replay because our own script was stopped. It gave no result.
+The run was then made once, at `266c48667`, with a fresh seed and a new network on 128 machines of 4 cores. Other tenants took 12% of them on average, and 55% of the worst. North was cut off from 239 s to 359 s.
+
+**`full-spikes --rate 100000 --seconds 600` failed:** 75 parties were told up to 1,019 ms late. 143 accepted trades [expired](bugs/lost-site-expires.md), 7.5 million sides were refused, and 89.79% of the ideal count settled, at 86,003 a second. Nothing was lost or half done.
+
+These figures come from `timeline.csv`, in spans of 5 s. We did not work out when each ledger finished a phase.
+
+| | The first 240 s | Without north | 50 s of return | The last 190 s | The limit |
+|---|---|---|---|---|---|
+| Settled a second | 94,900 | 63,900 | 55,900 | 96,800 | 96,000 could settle, on average |
+| The slowest span | 63,100, the first | 27,800 | 25,800 | 83,100 | |
+| p50: the median span; the best | 0.97; 0.75 s | 3.3; 2.1 s | 4.2; 1.9 s | 0.93; 0.68 s | 0.07 s; without north 0.36 |
+| p99: the median span; the best | 3.1; 1.4 s | Never | Never | 1.7; 1.1 s | 0.11 s; without north 0.56 |
+| Trades refused | 165,000 | 3,933,000 | 1,997,000 | 7,800 | |
+| Led from north; south; far, late in that part | 277; 328; 62 | 0; 406; 260 | 178; 334; 155 | 305; 316; 46 | |
+
+| Share of the 512 cores' time, % | The first 240 s | Without north | The return | The last 190 s |
+|---|---|---|---|---|
+| Computing; in the kernel | 34; 21 | 28; 16 | 37; 21 | 34; 20 |
+| Of those two, in the tunnels | 7 | 6 | 8 | 7 |
+| Waiting for a disk; stolen | 2; 13 | 1; 9 | 2; 14 | 2; 11 |
+| Idle | 30 | 46, of which north is 31 | 26 | 33 |
+| Idle in south; in the far site, of its own time | 22; 42 | 19; 26 | 17; 28 | 25; 44 |
+| Replicas' threads: cores that ran; that waited | 168; 255 | 135; 285 | 173; 306 | 166; 205 |
+
+**The calm parts were slower than at `2754d6d7a`,** whose p50 was 684 ms with 389 sides refused. More was stolen here, and the workload had 36 million holdings against 10.5. So the runs cannot say whether the build is slower.
+Two thirds of the refusals before the cut came between 135 s and 195 s, and we have not traced them. The roots were not the limit when calm: each leader's loop ran 0.41 to 0.43 of the time, or about 4.4 µs a trade.
+
+### The late parties
+
+**Traced.** All 75 were refunds, told near 300 s at four institutions: 171, 399, 597 and 290. So they came a minute after the cut, and not from its elections.
+
+All four were led from one machine in the far site, which led eleven ledgers. From 291 s to 301 s it lost 54 to 83% of its time, where it had lost 1% shortly before. Its syncs took up to 0.97 s, and its replicas' threads waited 5 to 14 times as long as they ran.
+
+| Institution | Late parties | Its keeper | Stolen from its only follower | It gave up the lead at |
+|---|---|---|---|---|
+| 171 | 25 | On another robbed machine. It was given up from 288 s to 293 s | 20 to 31% | 297.9 s |
+| 399 | 21 | In north, and given up at 240 s | 30 to 43% | 297.7 s |
+| 597 | 15 | In north, and given up at 240 s | 1 to 3% | 298.7 s |
+| 290 | 14 | Well | 1 to 3% | 298.6 s, but it won again itself |
+
+So the keepers were not the common cause. **These leaders stayed for about 7 s, where [the rule](starved-leaders.md) aims at one or two.** Two of them had a follower on a sound machine, about 80% busy. Two other leaders on the robbed machine did leave after 2 s.
+
+**A guess.** Their long turns were mostly syncs. A loop that waits for a sync neither runs nor waits for a core, so it may not have counted as starved. The logs give no reason for staying.
+
+### The three dips
+
+We suspected the new rule for starved leaders, since the roots' leaders moved between south and the far site six times in the cut. **That guess was wrong. Each dip came with a root's heap growing inside a collector's pause.**
+
+| The dip | Its slowest span | The replica that stopped | Memory taken | Its machine in the kernel, at most | The roots' leaders |
+|---|---|---|---|---|---|
+| 285 to 300 s | 40,400 a second | The depository's only follower, with two turns of 1.6 s | 5.5 GB | 74% | Neither moved |
+| 310 to 325 s | 27,800 | The depository's leader, whose loop hardly ran from 315 s to 320 s | 3.9 GB | 97% | The cash root's went to the far site at 314 s |
+| 370 to 390 s | 25,800 | The cash root's leader, with a turn of 4.1 s | 4.1 GB | 80% | It was deposed in that turn |
+| | | The depository's new leader, with a turn of 2.2 s | 3.1 GB | 89% | It was deposed, and led again 2 s later |
+
+**Traced.** In each case the collector's threads took most of the machine, mostly in the kernel, while its free memory fell. No root's machine took half a gigabyte between two readings before the first dip. The cash root's deposed leader took 3.6 GB more by 407 s.
+Without north, a commit needs both replicas that are left, so a pause at either stops every trade. The spans of the other moves between south and the far site, after the first elections, settled 65,600 to 78,500 a second.
+
+**Inferred.** These processes start with 3 GB of a 12 GB heap, and have `-XX:GCTimeRatio=49` and `-XX:+AlwaysPreTouch`. So G1 answers time in pauses with more heap, and touches all of it before it goes on. We kept no collector's log.
+[The same fault](long-pauses-and-fair-lines.md) was mended for networks on one machine with `-XX:GCTimeRatio=1`. Neither that nor a heap of fixed size has been tried here.
+
+**Guesses.** The starved-leader rule probably made the moves to the far site, since no other rule about load sends a root there. It may have deepened the second dip, which began before the pause. In the third, it probably sent the cash root there at 378 s, from a machine that was losing half its time. That lead came home only at 461 s.
+A smaller dip, to 47,400 at 335 s, had no such pause. The depository's only follower was losing 43% then.
+
+### Elections with no fault
+
+`bench` counted up to 26 elections in 5 s with no fault, and about ten on average. We matched each new leader in 395 calm seconds with its machine's counters and its predecessor's, over the 6 s before.
+
+| Changes of leader | 10 to 235 s | 430 to 600 s |
+|---|---|---|
+| All; those that the same replica won | 458; 2 | 335; 5 |
+| At institutions and funds; custodians and banks; roots | 391; 67; 0 | 301; 33; 1 |
+| From the far site | 124 | 142 |
+| From a near machine | 334 | 193 |
+| Of those, from one that lost over 20% or was under 15% idle | 286 | 139 |
+| Median theft, %: the near machine that was left; its successor; any near machine | 30; 3; 6 | 23; 2; 4 |
+
+**Traced:** leaders left robbed or full machines for sound ones, and a third of the changes were returns from the far site. They were spread over about 260 ledgers in each part, and none changed more than eight times.
+**A guess:** nearly all were handovers that the rules intend, and not timeouts. The log does not say why a lead moved. We did not measure what they add to the p99, or what staying would have cost.
+
+### Drift
+
+| | 0 s | 230 s | 420 s | 600 s |
+|---|---|---|---|---|
+| Replicas' heaps after a collection, GB in all | 61 | 97 | 152 | 160 |
+| A machine's available memory, MB: the mean; the least | 10,545; 4,520 | 10,227; 4,248 | 9,640; 3,480 | 9,526; 3,433 |
+
+The heap figure is taken after young collections, so it includes old garbage, and cannot show a leak. But the machines' used memory rose too: by 83 MB a minute before the cut, by 590 MB across the cut and the return, and by 38 MB a minute after that.
+That would fit heaps that are still filling with garbage, and it would fit a slow leak. Ten minutes cannot tell them apart. The wait did not drift. The disks' use was read only at the end, so their growth is not known.
+
 ## What stands in the way
 
 | Aim | What holds it | The measurement |
 |---|---|---|
-| A p99 of 1 s at 100,000 with spikes | The calm wait uses most of the second | Between spikes the p99 was 870 to 960 ms, and a spike added 300 |
+| A p99 of 1 s at 100,000 with spikes | The calm wait uses most of the second | The calm p50 was 0.9 to 1.0 s, and the best p99 of any 5 s under load was 1.08 s |
 | A shorter calm wait | Each entry wakes four cold processes, on machines that they nearly fill | Shorter beats made it longer |
-| A p99 of 1 s without a site | 25 commits of 20 ms take 500 ms, and the two sites that are left are 80% full | A hub's commit took 57 ms |
-| Nobody late | A leader on a full and robbed machine keeps its lead for seconds | The two cases above |
+| A p99 of 1 s without a site, at any rate | 25 commits of 20 ms take 500 ms, and the fixed cost fills the two sites that are left | At `b206a44f4` the p50 was 1.7 to 2.0 s from 14,500 a second up |
+| 99% of the ideal count | Two sites do not carry 100,000 a second, and the roots pause as their heaps grow | 86,200 at best without north, and 25,800 to 40,400 in the three dips |
+| Nobody late | A leader on a machine that is suddenly robbed can still keep its lead for seconds | About 7 s, for all 75 late parties |
+| No accepted trade expires | Not traced | 143 did |
 
-So the typical trade takes about ten times the limit when calm, and four times without a site. The next gains must come from fewer wakings for each entry, and from leaving a starved machine within a second without starting herds again.
+So no rate is known to pass the whole run, and no ten-minute run was made below 100,000. The typical trade takes about thirteen times the limit when calm, and nine times without a site.
+The cheapest next steps are to stop the roots' heaps from growing under load, and to log why a leader leaves. The wait itself can fall only with fewer wakings for each entry, or with more cores.

@@ -5,6 +5,8 @@
 [On 246 machines](../three-sites.md#after-those-changes), at 50,000 trades a second, the site that led most hubs was cut off. Fourteen parties at one institution heard their outcomes up to 1.2 s after the deadline. Nothing was half done.
 An earlier run told 754 late, on a machine that had too little room for a distant leader's short beats. That cause is mended.
 
+**It is still open: it [happened again](#after-the-three-fixes) after the three fixes below.**
+
 ## Cause
 
 Three causes were found and mended. Each needs a new leader that is short of processor time.
@@ -14,6 +16,15 @@ Three causes were found and mended. Each needs a new leader that is short of pro
 3. **Its client's stream could not begin.** That takes a fresh read, which waited for one tag to prove the books fresh and for another to show them, all within 4 s. It then failed and began again. It now waits for one. `LostWithItsKeeperTest` shows the last two.
 
 The second and third apply only where the keeper was lost too, as in the run with 142. In the run with 231 both keepers were alive.
+
+## After the three fixes
+
+[The target's run](../where-the-time-goes.md#the-late-parties), at `266c48667`, offered 100,000 a second and cut off a site for two minutes. It told 75 parties at four institutions of their refunds up to 1,019 ms late.
+
+That was a minute into the cut. All four ledgers were led from one machine, which suddenly lost 54 to 83% of its time for ten seconds. Its syncs took up to 0.97 s.
+Their leaders stayed for about 7 s, so the first fix did not act in time. Two of them had a follower on a sound machine, so one starved machine is enough. Only two had lost their keepers with the site.
+
+Why they stayed is not traced. Our guess is that a loop which waits for its syncs seems to rest, and so does not count as starved. No test shows this case.
 
 ## The search
 
