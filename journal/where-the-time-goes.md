@@ -218,7 +218,7 @@ These figures come from `timeline.csv`, in spans of 5 s. We did not work out whe
 | p50: the median span; the best | 0.97; 0.75 s | 3.3; 2.1 s | 4.2; 1.9 s | 0.93; 0.68 s | 0.07 s; without north 0.36 |
 | p99: the median span; the best | 3.1; 1.4 s | Never | Never | 1.7; 1.1 s | 0.11 s; without north 0.56 |
 | Trades refused | 165,000 | 3,933,000 | 1,997,000 | 7,800 | |
-| Led from north; south; far, late in that part | 277; 328; 62 | 0; 406; 260 | 178; 334; 155 | 305; 316; 46 | |
+| Led from north; south; far, near the end of that part, by the logs | 277; 328; 62 | 0; 406; 260 | 178; 334; 155 | 305; 316; 46 | |
 
 | Share of the 512 cores' time, % | The first 240 s | Without north | The return | The last 190 s |
 |---|---|---|---|---|
@@ -230,7 +230,7 @@ These figures come from `timeline.csv`, in spans of 5 s. We did not work out whe
 | Replicas' threads: cores that ran; that waited | 168; 255 | 135; 285 | 173; 306 | 166; 205 |
 
 **The calm parts were slower than at `2754d6d7a`,** whose p50 was 684 ms with 389 sides refused. More was stolen here, and the workload had 36 million holdings against 10.5. So the runs cannot say whether the build is slower.
-Two thirds of the refusals before the cut came between 135 s and 195 s, and we have not traced them. The roots were not the limit when calm: each leader's loop ran 0.41 to 0.43 of the time, or about 4.4 µs a trade.
+Three quarters of the refusals before the cut came between 135 s and 195 s, and we have not traced them. The roots were not the limit when calm: each leader's loop ran 0.41 to 0.43 of the time, or about 4.4 µs a trade.
 
 ### The late parties
 
