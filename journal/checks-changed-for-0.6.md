@@ -188,14 +188,14 @@ Each test that was put back was run once, and so was the lie about vouchers. Eve
 
 ## The last changes
 
-A fourth model read the diff from `b206a44f4` to `c21a22218`. It wrote none of those changes. No test class was deleted, and `trade-budget.txt` did not change.
+A fourth model read the diff from `b206a44f4` to `73d7d55f4`. It wrote none of those changes. No test class was deleted, and `trade-budget.txt` did not change.
 
 ### Weaker
 
 | Check | What it lets through | Remedy |
 |---|---|---|
-| `NightShift.finish`, in every stage with a loss | It no longer waits for a trade at the cash root that only its payer seeks. That is right until the desks claim. But nothing looks at what is held again afterwards. A trade that stays held passes, unless it keeps an instruction open or a leg in suspense | Demand at the end of the stage that no ledger holds anything |
-| `DividendAmountsTest` | Its rule is gone, but it used to demand the manual's figures exactly. Its new bounds were set after measuring, and are far wider. The manual says that none of two holders is found exactly, with an error of 13%. The test allows 6 of 60, and 5% | Its draws are fixed, so demand the figures |
+| `NightShift.finish`, in every stage with a loss | It stopped waiting for a trade at the cash root that only its payer seeks. That is right until the desks claim. But nothing looked at what was held afterwards. A trade that stayed held passed, unless it kept an instruction open or a leg in suspense | Done in `6355997a2`. Each stage ends by demanding that no ledger holds anything |
+| `DividendAmountsTest` | Its rule is gone, but it used to demand the manual's figures exactly. Its new bounds were set after measuring, and were far wider. The manual says that none of two holders is found exactly, with an error of 13%. The test allowed 6 of 60, and 5% | Done in `6355997a2`. The counts are the manual's, and the errors are within a point of it |
 | `vouchers.pml`, the last condition | It is new, and was loosened with [the fix for vouchers that were paid by hand](bugs/vouchers-paid-by-hand-are-sold.md). An action may now wait for good if another took the cash that was meant for it. The product does so too, and the manual says so. The model also has no two actions with one voucher, so it missed [the fault below](#found-in-the-code) | Give both actions one voucher in one search |
 | `bench`'s warm-up | No check changed, but the conditions are kinder. From 500,000 trades it lasts 60 s, where that was 20 or 30. It can go on for about 40 s more, at half the rate each time, until a round keeps up. So the replay begins with compiled code and with [slack](backlog-or-overload.md) earned, and shows nothing of [a cold start](bugs/cold-start-expires.md) | Compare builds only under one driver, and give the warm-up with each figure |
 | Planted bugs | A carrier that fills in from another log was not caught in 80 seeds, and was left out. `CarrierTest` catches it. Three older bugs needed new seeds, the latest being 24 | Aim a stage at it |
@@ -273,14 +273,16 @@ Every row of `docs/start/known-issues.md` has an expected failure, or says that 
 
 - The row for a counterparty on 0.5.0 is tested by `.ci/check-lost-match`.
 - `old-directories-unnoticed` belongs to the first row under Loss, and `new-ledger-serves-nobody` to the row on a restart of all replicas. Those rows link other pages.
-- The row on starved machines shares the test of sudden slowness. **Nothing tests its collapse under a large overload.**
+- The row on starved machines shares the test of sudden slowness.
+
+**Seven rows say that they have no test.** They are the collapse of an overloaded machine, late outcomes and expired trades when a site is lost, the roots' long pauses, and the three of missing advice.
 
 ### Found in the code
 
 The diffs of the vouchers, suspense, parts after a loss, the starved leader, the keeper's fences, fresh reads, admission, `leave` and `close` were read for a wrong answer.
 
-- **A paying ledger could still pay too much after an action was paid by hand.** If its next action fell due while the last ticket still lived, that ticket was bought, and the whole of the new action was then sold as well. It paid 520 for 370, and 700 for 500. A test showed this at `39b306c3e`.
+- **A paying ledger could still pay too much after an action was paid by hand.** If its next action fell due while the last ticket still lived, that ticket was bought, and the whole of the new action was then sold as well. It paid 520 for 370, and 700 for 500. It also paid too much if the institution was rebuilt amid that action's sales. Both were mended in `b464a9f79`. Each has a case in `DividendTest` that was seen to fail before that, and to pass after.
 - A keeper's fence of all still passes only once every file that was unsynced at its start has been synced. A leader that gives up its keeper sooner only becomes uncovered sooner.
 - A fresh read waits at the gate once, and that is after its query. Events are still confirmed one run at a time.
 
-That one test was run. Every other verdict is from reading.
+`DividendTest` was run. Every other verdict is from reading.

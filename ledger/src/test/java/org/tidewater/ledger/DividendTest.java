@@ -255,6 +255,28 @@ class DividendTest extends ActionFixture {
     assertThat(held("alpha", INCOME, EURO)).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1_500, 2_500, 3_500, 5_000})
+  void norIfTheInstitutionIsRebuiltAmidThatOnesSales(long soldForMillis) {
+    payByHandAndThenFundThePayingLedger();
+    net.pass(90_000);
+    ActionId id = ActionId.of("DIV-2");
+    long atMillis = net.nowMillis + 20_000;
+    var terms = new ActionTerms(id, terms(ID).type(), SHARE, EURO, 588, 100, atMillis, atMillis, 0);
+    net.apply("M", new CorporateAction.Announce(terms, new LedgerName("payer")));
+    net.pass(30_000);
+    backUp();
+    net.apply("M", new CorporateAction.Pay(id, 588));
+    net.pass(soldForMillis);
+    rebuild("alpha");
+    net.apply("alpha", new Command.Restrict(null, false, Revision.ANY, true));
+    net.pass(120_000);
+
+    assertThat(held("payer", AGENT, EURO)).isEqualTo(1_000 - 588);
+    assertThat(dividends()).isEqualTo(Map.of("alpha main", 370L + 588));
+    assertThat(held("alpha", INCOME, EURO)).isZero();
+  }
+
   @Test
   void whatWasRaisedBeforeAnActionIsPaidByHandGoesToTheNext() {
     fundAgent(350);
