@@ -373,7 +373,9 @@ class RestoredTogetherTest {
     assertThat(rollBackADeliveryToTheFund(0)).isEqualTo(Status.LOCKED);
   }
 
-  /** Strikes this long after the fund has booked it, and returns what the institution says later. */
+  /**
+   * Strikes this long after the fund has booked it, and returns what the institution says later.
+   */
   private Status rollBackADeliveryToTheFund(int afterMillis) {
     start(withFund().bookmarked(), 1);
     LedgerName alice = sim.ledger("alice");
