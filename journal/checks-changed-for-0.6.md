@@ -188,7 +188,7 @@ Each test that was put back was run once, and so was the lie about vouchers. Eve
 
 ## The last changes
 
-A fourth model read the diff from `b206a44f4` to `73d7d55f4`. It wrote none of those changes. No test class was deleted, and `trade-budget.txt` did not change.
+A fourth model read the diff from `b206a44f4` to `b063cac30`. It wrote none of those changes. No test class was deleted, and `trade-budget.txt` did not change.
 
 ### Weaker
 
@@ -282,6 +282,7 @@ Every row of `docs/start/known-issues.md` has an expected failure, or says that 
 The diffs of the vouchers, suspense, parts after a loss, the starved leader, the keeper's fences, fresh reads, admission, `leave` and `close` were read for a wrong answer.
 
 - **A paying ledger could still pay too much after an action was paid by hand.** If its next action fell due while the last ticket still lived, that ticket was bought, and the whole of the new action was then sold as well. It paid 520 for 370, and 700 for 500. It also paid too much if the institution was rebuilt amid that action's sales. Both were mended in `b464a9f79`. Each has a case in `DividendTest` that was seen to fail before that, and to pass after.
+- Further seeds found [a wrong answer that stays open](bugs/old-institution-serves-beside-fund.md). It has a row and an expected failure, and no oracle was changed to excuse it. So seed 50300 is not known to pass.
 - A keeper's fence of all still passes only once every file that was unsynced at its start has been synced. A leader that gives up its keeper sooner only becomes uncovered sooner.
 - A fresh read waits at the gate once, and that is after its query. Events are still confirmed one run at a time.
 
