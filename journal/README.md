@@ -262,6 +262,7 @@ To begin, read [who decides a trade](who-decides-a-trade.md), [the keeper](keepe
 | [Loosened checks of replicas](loosened-checks-of-replicas.md) | What do the checks of recovery, clocks and slow disks demand now? |
 | [Checks changed for 0.5.0](checks-changed-for-0.5.md) | Which of the changed checks demand less than they did? |
 | [Checks that were changed for 0.6.0](checks-changed-for-0.6.md) | Is each replacement as strict as the check that it replaced? |
+| [The last checks of 0.6.0](last-checks-of-0.6.md) | Do the scripts of earlier bugs still pass, and does the archive work by itself? |
 
 ## Bugs
 
