@@ -2,7 +2,7 @@
 
 ## The scripts of earlier bugs
 
-There are 208. Each starts real processes, and they are kept outside this repository. All ran on a package of `b206a44f4`, up to three at a time on five cores, and towards the end on eight more. So they say nothing of later commits.
+There are 208. Each starts real processes, and they are kept outside this repository. All ran on a package of `b206a44f4`, two to four at a time on five cores, and towards the end on eight more. So they say nothing of later commits.
 29 ran in a replaced form, most of them as [judged before](checks-changed-for-0.6.md). 200 passed at their first run. These are the others:
 
 | Script | First | Then |
