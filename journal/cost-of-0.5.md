@@ -64,3 +64,44 @@ The waits were 447 ms at p50 and **3,190 ms at p99**, and the servers took 4.51 
 | `cold`, once | 64.58 | None | **183** | None |
 
 The first auction had ten pauses of the collector over 300 ms, the longest a remark of 1.2 s. The second had none.
+
+## The figures that 0.5.0 was released with
+
+These are from one machine of 32 cores. "This release" is 0.5.0.
+
+### The rate held
+
+```sh
+./tidewater workload full-spikes work/spikes --rate 40000 --seconds 30
+./tidewater bench --workload work/spikes --out work/result --by-name
+```
+
+**By name, this release did not hold 40,000 a second with spikes, and it is slower than 0.3.0 is by ticket.** The two took turns on one machine, and every run passed every check. 0.3.0 has no keepers.
+
+| Build | Settled a second | Share of the ideal count, % | p99, s | The nodes' CPU a trade, µs |
+|---|---|---|---|---|
+| `422dd3ca`, by name | 28,006; 33,690; 32,041 | **98.4**; 100; **97.5** | **For ever; 4.8; for ever** | 713; 608; 651 |
+| 0.3.0, `92ed2d29`, by ticket | 36,808; 37,389; 37,513 | 100; 100; 100 | 5.1; 2.0; 0.8 | 614; 612; 572 |
+
+### The hardest moments
+
+These runs are by name. `experiments/overload/full-size` makes the first three.
+
+| Moment | Build | Share of the ideal count | Result |
+|---|---|---|---|
+| An auction, `full-auction`: 1.5 million fills in 2 s | `f5f4bf7f` | 99.92%; 99.92% | The burst took 105 and 97 s. The first run **failed a check:** six refusals were [told late](bugs/auction-by-name-collapses.md). One accepted trade expired in each |
+| A cold start, at 25,000 a second for 40 s | `f5f4bf7f` | **64.6%** | The rest was refused, but **183 accepted trades expired** |
+| A site is lost under `full` | `f5f4bf7f` | 100% in three runs | Every check held |
+| Ten minutes of `full`, with `--faults` 1 and then 2 | `a45120b9`; `4f6c62cf` | 100%; all but three trades | The p99 waits were **2.2 and 3.2 s**. The second run **failed a check:** one party was told 256 ms late |
+| A million trades fall due: `full-dated`, with `--due 60` | Shortly before `9fb2f113` | 100% | All settled in 24.4 s, and every check held |
+
+A build shortly before `9fb2f113` settled 100% of the ideal count of plain `full`, at 35,000 a second for 45 s. The p50 was 361 ms and the p99 637 ms, at 626 µs a trade.
+
+### What the fixes cost
+
+0.5.0 waits for a keeper's sync and a parent's bookmark before it answers. The two builds took turns on one machine, with `workload full --seconds 20 --seed 1` and `bench --by-name`. Every run settled all that it could.
+
+| Build | p50 wait, ms | p99 wait, ms | The nodes' CPU a trade, ms |
+|---|---|---|---|
+| 0.4.0, `f7c1955e` | 174; 173; 177 | 284; 275; 285 | 2.05; 2.05; 2.18 |
+| `6d1ad6fa` | 281; 279; 288 | 525; 545; 742 | 2.74; 2.55; 2.89 |
