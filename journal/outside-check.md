@@ -425,6 +425,8 @@ All are of `11ecd645`, on 16 cores of a 32-core machine whose other cores were b
 | `dividends --replicas 5`, with the rig mended | 464179168 | 2%; 4% | 775 | Passed 10 |
 | `features`, started from a shell that stayed, beside that run | 89982306 | 2%; 4% | 707 | Passed 44 |
 
+After the last fixes, `dividends` ran again with three and seed 709548960, at `c2705f800` and with the rig mended. It passed all 10.
+
 ### Groups of five
 
 Both failures came 17 to 35 s into the load, when about 100 threads were waiting for the machine's cores and it was 7% idle.
