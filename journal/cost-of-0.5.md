@@ -42,7 +42,7 @@ The first method, on another fresh machine, with `f2445833`. Every run settled a
 | `f7c1955e` | 181; 279; 169 | 289; 552; 268 | 2.34; 2.87; 1.99 |
 | `f2445833` | 306; 289; 291 | 683; 575; 583 | 3.09; 2.85; 2.91 |
 
-The second run of `f7c1955e` waited 253 s in all for the host's processors, and the others 6 to 110 s. [The manual](../docs/reference/performance.md#what-the-fixes-cost) has a later set, with `6d1ad6fa`.
+The second run of `f7c1955e` waited 253 s in all for the host's processors, and the others 6 to 110 s. [The last section](#what-the-fixes-cost) has a later set, with `6d1ad6fa`.
 
 ## Ten minutes under faults
 
