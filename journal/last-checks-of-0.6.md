@@ -39,3 +39,31 @@ The first try left out too much, and a scrape of the metrics then halted the nod
 ## Known issues that had no test
 
 Neither is mended, and each now has one that is expected to fail: [a counterparty on 0.5.0 stays matched](bugs/old-counterparty-stays-matched.md), and [an upload delays trades](bugs/upload-delays-trades.md).
+
+## CI
+
+| Commit | Parts | Result |
+|---|---|---|
+| `39b306c3e` | All, on 24 cores | 45 of 45 passed, in 19:50 |
+| `11ecd6458` | `ledger`, `simulator`, `planted`, `analysis`, and the two that they need | All passed |
+| `b063cac30` | 18 planted bugs | 17 were caught. One patch no longer fitted. It was made again with the same bug, and was caught |
+| `7940f77ba` | All, on 30 cores | 45 of 45 passed, in 18:21. All 86 planted bugs were caught |
+
+Only Markdown changed after that. `ReleaseIT`, which checks the archive's links, passed again at `c3dd8fa79`.
+
+## New seeds
+
+**Six of 2,000 failed.** Seeds 50001 to 50500 ran at `11ecd6458`, and 50501 to 52000 at `b063cac30`, which has the release's Java code. Two batches were cut short for other work, with no failure so far, and were run again whole. No oracle or limit was changed.
+
+| Seed | What happened | State |
+|---|---|---|
+| 50444 | [A covered ledger came back whole, and froze](bugs/heard-parent-outruns-keeper.md) | Mended in `b063cac30` |
+| 50300, 51987 | [An institution served old books beside a fund ledger](bugs/old-institution-serves-beside-fund.md). A script shows that this can give a wrong answer. The second seed looks the same in its trace, and was not studied further | Open, with a test |
+| 50941 | [A rebuilt bank differed from its parent](bugs/wide-rebuild-differs-from-parent.md), and served nothing | Open, with no test and no cause |
+| 50636 | [A trade waited 10.45 s of the 10 allowed](bugs/narrow-leader-keeps-the-lead.md), behind a leader on a narrow line | Open, with no test |
+| 51343 | A custodian had the alarm `parent_unheard` when the oracle looked | Open, with no test. See below |
+
+In seed 51343 every ledger had just started again, and they became covered from the roots downwards. The custodian's parent got there 1.01 s after the custodian had a leader, which waits 1 s. The oracle looked 11 ms later.
+So the alarm was probably true and about to end, and the oracle too quick, but we did not show that. The seed passes at `11ecd6458`. The two runs part 46 s earlier, so that neither blames nor clears the fix of seed 50444.
+
+Before these, seeds 40357 and 40434 failed in a run of 600 at `42a6e637b`. `c21a22218` answers both.

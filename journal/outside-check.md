@@ -447,4 +447,4 @@ So it was no lost message. The wait before a ledger compares the terms of a trad
 
 The paused replica ended 0.9 s into its pause, and logged nothing. We suspected the product, and then a stale process id in another test. But the shell that had started the run in the background exited in that second. The same thing done to two `sleep` processes ends the paused one with SIGHUP, and spares the other. The rig now prints the exit status of any process that it finds ended.
 
-The depository's wipe waited for a replica that had been killed 11 s before the record time, and took 14 s to return. The rig now holds that ledger from 25 s before, where it was 10 s, so its leader is struck less often. The mended rig has run only with groups of five.
+The depository's wipe waited for a replica that had been killed 11 s before the record time, and took 14 s to return. The rig now holds that ledger from 25 s before, where it was 10 s, so its leader is struck less often.
