@@ -67,3 +67,7 @@ In seed 51343 every ledger had just started again, and they became covered from 
 So the alarm was probably true and about to end, and the oracle too quick, but we did not show that. The seed passes at `11ecd6458`. The two runs part 46 s earlier, so that neither blames nor clears the fix of seed 50444.
 
 Before these, seeds 40357 and 40434 failed in a run of 600 at `42a6e637b`. `c21a22218` answers both.
+
+## Two cores
+
+`mvn verify` passed on a fresh clone of `b206a44f4`, on two cores, in 155 minutes.
