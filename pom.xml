@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.tidewater</groupId>
   <artifactId>tidewater</artifactId>
-  <version>0.6.0-SNAPSHOT</version>
+  <version>0.7.0-SNAPSHOT</version>
   <packaging>pom</packaging>
   <description>Atomic, private delivery versus payment across two trees of replicated ledgers</description>
 

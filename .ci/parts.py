@@ -113,7 +113,7 @@ def upgrades(scratch: Path) -> tuple[list[Part], list[Part]]:
         builds.append(Part(built, f"python3 -B .ci/parts.py --unpack {commit} {scratch}/{commit}", 2, READY, Seat.IDLE))
         if commit == UPGRADES["CRASHING"]:
             checks.append(apart(f"crash-loops-{commit}", f".ci/check-crash-loops {release}", 4, built))
-        if commit == UPGRADES["SWITCHING"][-1]:
+        if commit == UPGRADES["IGNORES_DENIALS"]:
             checks.append(apart(f"lost-match-{commit}", f".ci/check-lost-match {release}", 2, built))
         check = "check-switch" if commit in UPGRADES["SWITCHING"] else "check-upgrade"
         checks.append(apart(f"upgrade-{commit}", f".ci/{check} {release}", 4, built))

@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.tidewater</groupId>
     <artifactId>tidewater</artifactId>
-    <version>0.6.0-SNAPSHOT</version>
+    <version>0.7.0-SNAPSHOT</version>
   </parent>
   <artifactId>tidewater-files</artifactId>
   <description>CSV and ISO 20022, read and written</description>

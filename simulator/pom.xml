@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.tidewater</groupId>
     <artifactId>tidewater</artifactId>
-    <version>0.6.0-SNAPSHOT</version>
+    <version>0.7.0-SNAPSHOT</version>
   </parent>
   <artifactId>tidewater-simulator</artifactId>
   <description>Simulated ports and faults under the real replica and ledger</description>

@@ -13,7 +13,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  * @param digest the running digest, which even a refusal moves, and so is no part of the books
  */
 record SnapshotHeader(int version, List<Extent> extents, long digest) {
-  static final int VERSION = 6;
+  static final int VERSION = 7;
 
   SnapshotHeader(List<Extent> extents, long digest) {
     this(VERSION, extents, digest);

@@ -13,8 +13,8 @@ public final class Migrations {
   private Migrations() {}
 
   /**
-   * First the old books become sections, in the layouts of 0.4.0. Then each section that has
-   * changed since takes its own step, which is called from here.
+   * First the old books become sections, in the layouts of 0.4.0. Then they take the steps of
+   * each version from their own onwards. A step would damage books that are already past it.
    */
   public static StoredSections open(int version, List<byte[]> chunks, LedgerConfig config) {
     StoredSections sections =
@@ -22,41 +22,13 @@ public final class Migrations {
             ? cutIntoSections(version, chunks, config)
             : StoredSections.of(chunks);
 
-    VersionFour.askForAmendments(sections, config);
-
-    // Steps from version 5, which 0.5.0 wrote, to version 6.
-    new OldQuarantine(sections).migrate();
-    dropCountOfFailedBids(sections);
-    startAdmissionAfresh(sections);
-    keepOpenTradesWhole(sections);
-    OldCounterparties.migrate(sections, config, OldDateDoors.migrate(sections));
-
+    if (version <= VersionFive.VERSION) {
+      VersionFive.migrate(sections, config);
+    }
+    if (version <= VersionSix.VERSION) {
+      VersionSix.migrate(sections);
+    }
     return sections;
-  }
-
-  /** Each side's phase says whether it waits for a turn. What the routes carry is learnt again. */
-  private static void startAdmissionAfresh(StoredSections sections) {
-    if (sections.has("stranded")) {
-      List.of("stranded", "crowds", "standing-lags", "windows", "spells").forEach(sections::remove);
-      sections.put("admission", out -> out.writeBoolean(false));
-    }
-  }
-
-  /** Any of them may have said NPAR, which was not kept. */
-  private static void keepOpenTradesWhole(StoredSections sections) {
-    if (sections.has("instructions")) {
-      long lastNumber = sections.read("instructions").readLong();
-      sections.put("old-instructions", out -> out.writeLong(lastNumber));
-    }
-  }
-
-  private static void dropCountOfFailedBids(StoredSections sections) {
-    if (sections.has("guesses")) {
-      ByteReader in = sections.read("guesses");
-      var _ = in.readInt();
-      byte[] rest = in.readRaw(in.remaining());
-      sections.put("guesses", out -> out.writeRaw(rest, 0, rest.length));
-    }
   }
 
   private static StoredSections cutIntoSections(

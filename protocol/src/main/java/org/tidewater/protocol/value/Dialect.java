@@ -20,11 +20,14 @@ public record Dialect(int lowest, int highest, int tradeLevel, int transferLevel
   /** What 0.6.0 adds. Each part asks it only of the ledgers that read that part. */
   public static final int THIRD_LEVEL = 3;
 
+  /** What 0.7.0 adds. */
+  public static final int FOURTH_LEVEL = 4;
+
   /** A level is one byte. */
   public static final int LAST_LEVEL = 127;
 
   /** In digits, which {@code .ci/next-release} reads. */
-  public static final Dialect OF_THIS_RELEASE = new Dialect(1, 3, 1, 1);
+  public static final Dialect OF_THIS_RELEASE = new Dialect(1, 4, 1, 1);
 
   public Dialect {
     if (checkLevel(lowest) > checkLevel(highest)) {
