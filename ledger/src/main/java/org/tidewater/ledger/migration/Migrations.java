@@ -13,8 +13,8 @@ public final class Migrations {
   private Migrations() {}
 
   /**
-   * First the old books become sections, in the layouts of 0.4.0. Then they take the steps of
-   * each version from their own onwards. A step would damage books that are already past it.
+   * First the old books become sections, in the layouts of 0.4.0. Then they take the steps of each
+   * version from their own onwards. A step would damage books that are already past it.
    */
   public static StoredSections open(int version, List<byte[]> chunks, LedgerConfig config) {
     StoredSections sections =
