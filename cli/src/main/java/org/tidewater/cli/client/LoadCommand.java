@@ -1,5 +1,12 @@
 package org.tidewater.cli.client;
 
+import java.util.ArrayList;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.tidewater.api.json.BalancePage;
+import org.tidewater.api.json.Receipt;
+import static java.util.stream.Collectors.toSet;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.io.IOException;
@@ -69,6 +76,13 @@ public final class LoadCommand extends LedgerCommand {
       description = "If FILE does not show which it uses.")
   private @Nullable DecimalMark decimalMark;
 
+  @Option(
+      names = "--ignore-columns",
+      split = ",",
+      paramLabel = "TITLE",
+      description = "Columns of the file that have no bearing on what is booked.")
+  private List<String> ignored = new ArrayList<>();
+
   @Option(names = "--dry-run", description = "Prints what it has read, and changes nothing.")
   private boolean dryRun;
 
@@ -91,11 +105,11 @@ public final class LoadCommand extends LedgerCommand {
   protected boolean run(LedgerClient client) throws IOException {
     InstrumentList listed =
         InstrumentFile.asList(client.rulebook().allInstruments().join().instruments());
-    SetupFiles files = new SetupFiles(new FileRules(listed), decimalMark);
+    SetupFiles files = new SetupFiles(new FileRules(listed), decimalMark, ignored, new AliasBook(client));
     switch (kind) {
       case ACCOUNTS -> send(files.accounts(file), Function.identity(), client::open);
       case MOVES -> send(files.moves(file), MoveRequest::reference, client::move);
-      case POSITIONS -> book(client, files.positions(file, issues ? "issued" : "opening"));
+      case POSITIONS -> book(client, files.positions(file, prefix()));
     }
     if (!dryRun) {
       note(done + " done, " + failed + " not done");
@@ -103,13 +117,19 @@ public final class LoadCommand extends LedgerCommand {
     return failed == 0;
   }
 
+  private String prefix() {
+    return issues ? "issued" : "opening";
+  }
+
   /** A position of zero only opens its account. */
   private void book(LedgerClient client, List<SupplyRequest> all) throws IOException {
-    List<SupplyRequest> held =
-        all.stream().filter(one -> new BigDecimal(one.amount()).signum() > 0).toList();
     String source = from;
+    List<SupplyRequest> held =
+        all.stream()
+            .filter(one -> new BigDecimal(one.amount()).signum() > 0)
+            .filter(one -> !one.account().equals(source))
+            .toList();
     if (source != null) {
-      held = held.stream().filter(one -> !one.account().equals(source)).toList();
       requireFunds(client, source, held);
     }
     send(all.stream().map(SupplyRequest::account).distinct().toList(), one -> one, client::open);
@@ -119,30 +139,72 @@ public final class LoadCommand extends LedgerCommand {
       send(held, one -> one.account() + " " + one.asset(), client::issue);
     } else {
       send(
-          held.stream()
-              .map(one ->
-                  new MoveRequest(
-                      one.reference(), source, one.account(), one.asset(), one.amount()))
-              .toList(),
+          held.stream().map(one -> moveOf(one, source)).toList(),
           one -> one.to() + " " + one.asset(),
-          client::move);
+          moves -> tryAgain(client, moves, client.move(moves).join()));
     }
   }
 
-  /** A move that is refused uses up its reference, and then no second run could book it. */
+  private static MoveRequest moveOf(SupplyRequest one, String source) {
+    return new MoveRequest(one.reference(), source, one.account(), one.asset(), one.amount(), true);
+  }
+
+  /**
+   * An earlier run's refusal stands under a position's own reference for good. Any other is safe,
+   * since the ledger books an opening position once.
+   */
+  private CompletableFuture<List<ItemResult<Receipt>>> tryAgain(
+      LedgerClient client, List<MoveRequest> moves, List<ItemResult<Receipt>> results) {
+    List<Integer> places =
+        IntStream.range(0, moves.size())
+            .filter(place -> mayPassAnew(client, moves.get(place), results.get(place).error()))
+            .boxed()
+            .toList();
+    List<MoveRequest> again =
+        places.stream()
+            .map(moves::get)
+            .map(one ->
+                new MoveRequest(
+                    prefix() + " " + UUID.randomUUID(), one.from(), one.to(), one.asset(), one.amount(), true))
+            .toList();
+    return client
+        .move(again)
+        .thenApply(answers -> {
+          List<ItemResult<Receipt>> all = new ArrayList<>(results);
+          IntStream.range(0, places.size()).forEach(at -> all.set(places.get(at), answers.get(at)));
+          return all;
+        });
+  }
+
+  private boolean mayPassAnew(LedgerClient client, MoveRequest move, @Nullable ApiError error) {
+    return error != null
+        && (error.code() == ErrorCode.INSUFFICIENT_BALANCE || error.code() == ErrorCode.REFERENCE_CONFLICT)
+        && move.reference().equals(SetupFiles.referenceOf(prefix(), move.to(), move.asset()))
+ && !isKnown(client, move.reference());
+  }
+
+  /** So that a file is not booked in part. */
   private static void requireFunds(LedgerClient client, String source, List<SupplyRequest> held)
       throws IOException {
+    BalancePage page =
+        client.balances(BalanceRequest.TOTALS.withAccount(source).withLevels(1).withLimit(2)).join();
+    if (page.accounts().stream().anyMatch(one -> !one.account().equals(source))) {
+      throw new IOException(
+          "nothing was loaded: %s has sub-accounts; give --from the one that holds the positions"
+              .formatted(source));
+    }
     Map<String, BigDecimal> available = new HashMap<>();
-    client
-        .balances(BalanceRequest.TOTALS.withAccount(source))
-        .join()
-        .totals()
-        .forEach(one -> available.put(one.asset(), new BigDecimal(one.available())));
+    page.totals().forEach(one -> available.put(one.asset(), new BigDecimal(one.available())));
     for (var ofAsset : held.stream().collect(groupingBy(SupplyRequest::asset)).entrySet()) {
       BigDecimal has = available.getOrDefault(ofAsset.getKey(), BigDecimal.ZERO);
       BigDecimal needs = sum(ofAsset.getValue().stream());
       if (has.compareTo(needs) < 0) {
-        needs = sum(ofAsset.getValue().stream().filter(one -> !isKnown(client, one.reference())));
+        Set<String> holders = holders(client, ofAsset.getKey());
+        needs =
+            sum(
+                ofAsset.getValue().stream()
+                    .filter(one -> !holders.contains(one.account()))
+                    .filter(one -> !isKnown(client, one.reference())));
       }
       if (has.compareTo(needs) < 0) {
         throw new IOException(
@@ -150,6 +212,14 @@ public final class LoadCommand extends LedgerCommand {
                 .formatted(source, has.toPlainString(), ofAsset.getKey(), needs.toPlainString()));
       }
     }
+  }
+
+  /** None of them can be given an opening position. */
+  private static Set<String> holders(LedgerClient client, String asset) throws IOException {
+    return client.snapshots().balances(AliasBook.EVERY_ACCOUNT.withAsset(asset)).accounts().stream()
+        .filter(one -> one.holdings().stream().anyMatch(held -> held.balanceUnits() > 0))
+        .map(BalancePage.Account::account)
+        .collect(toSet());
   }
 
   private static BigDecimal sum(Stream<SupplyRequest> positions) {
@@ -181,7 +251,8 @@ public final class LoadCommand extends LedgerCommand {
     }
     List<ItemResult<R>> results = call.apply(items).join();
     for (int place = 0; place < items.size(); place++) {
-      ApiError error = results.get(place).error();
+      ApiError answer = results.get(place).error();
+      ApiError error = answer != null && answer.code() == ErrorCode.POSITION_BOOKED ? null : answer;
       done += error == null ? 1 : 0;
       failed += error == null ? 0 : 1;
       if (error != null || printsJson()) {

@@ -110,6 +110,13 @@ final class AnnounceCommand extends LedgerCommand {
       description = "Of the file's times that state none, such as Europe/London (default: UTC).")
   private ZoneId zone = ZoneOffset.UTC;
 
+  @Option(
+      names = "--ignore-columns",
+      split = ",",
+      paramLabel = "TITLE",
+      description = "Columns of the file that have no bearing on what is announced.")
+  private List<String> ignored = new ArrayList<>();
+
   @Option(names = "--dry-run", description = "Prints what it has read, and changes nothing.")
   private boolean dryRun;
 
@@ -120,7 +127,7 @@ final class AnnounceCommand extends LedgerCommand {
       refuseIdle("with --file", TERMS);
       return;
     }
-    refuseIdle("without --file", "--decimal-mark", "--date-order", "--zone");
+    refuseIdle("without --file", "--decimal-mark", "--date-order", "--zone", "--ignore-columns");
     for (String option :
         List.of("--isin", "--currency", "--rate", "--record-date", "--paying-ledger")) {
       require(isGiven(option), "give " + option);
@@ -134,7 +141,7 @@ final class AnnounceCommand extends LedgerCommand {
     List<Terms> all =
         file == null
             ? List.of(typed(client))
-            : new CorporateActionFile(decimalMark, dateOrder, zone, payingLedger).read(file, check);
+            : new CorporateActionFile(decimalMark, dateOrder, zone, ignored, payingLedger).read(file, check);
     all.forEach(check);
     if (dryRun) {
       all.forEach(terms -> print(terms, ActionText.headline(terms)));

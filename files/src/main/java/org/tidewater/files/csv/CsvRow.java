@@ -16,9 +16,11 @@ public final class CsvRow {
 
   private final String source;
   private final Map<String, Integer> positions;
-  private final CsvRecord fields;
+  private final long number;
+  private final List<String> fields;
 
-  CsvRow(String source, Map<String, Integer> positions, CsvRecord fields) {
+  public CsvRow(String source, Map<String, Integer> positions, long number, List<String> fields) {
+    this.number = number;
     this.source = source;
     this.positions = positions;
     this.fields = fields;
@@ -26,7 +28,7 @@ public final class CsvRow {
 
   /** The line on which this row starts, from 1. */
   public long number() {
-    return fields.getStartingLineNumber();
+    return number;
   }
 
   /** The field without surrounding space; empty if the row or the table leaves it out. */
@@ -46,7 +48,7 @@ public final class CsvRow {
 
   /** Whether any field outside the table's columns is filled in. */
   public boolean hasOtherText() {
-    return IntStream.range(0, fields.getFieldCount())
+    return IntStream.range(0, fields.size())
         .anyMatch(at -> !positions.containsValue(at) && !text(fields, at).isEmpty());
   }
 

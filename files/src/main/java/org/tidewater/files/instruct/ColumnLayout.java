@@ -46,7 +46,6 @@ final class ColumnLayout {
   private static final Set<Column> NUMBERS =
       EnumSet.of(Column.QUANTITY, Column.AMOUNT, Column.ACCRUED_INTEREST, Column.LEAST_PART);
   private static final Pattern DIGIT = Pattern.compile("\\d");
-  private static final Pattern WHOLE = Pattern.compile("\\d+");
 
   private enum Use {
     READ,
@@ -63,8 +62,7 @@ final class ColumnLayout {
   private final Map<Column, Integer> positions = new EnumMap<>(Column.class);
   private final List<@Nullable Column> columns = new ArrayList<>();
   private final List<Use> uses = new ArrayList<>();
-  private final Set<Integer> reported = new HashSet<>();
-  private final Twins twins;
+  private final OtherColumns others;
   private final int lastRead;
   private final int[] faceAmountPositions;
   private final int[] unitsPositions;
@@ -76,10 +74,9 @@ final class ColumnLayout {
   ColumnLayout(CsvHeader header, List<String> ignored, Problems problems) {
     this.header = header;
     this.problems = problems;
-    twins = new Twins(header.titles());
-    Set<String> skipped = keys(ignored);
+    others = new OtherColumns(header, ignored, problems);
     for (int position = 0; position < header.width(); position++) {
-      boolean skip = isIgnored(position, skipped);
+      boolean skip = others.isIgnored(position);
       columns.add(skip ? null : ColumnSynonyms.column(name(position)));
       uses.add(skip ? Use.IGNORED : Use.UNKNOWN);
     }
@@ -109,7 +106,7 @@ final class ColumnLayout {
   }
 
   static CsvScanner scanner(List<String> ignored) {
-    Set<String> skipped = keys(ignored);
+    Set<String> skipped = OtherColumns.keys(ignored);
     return new CsvScanner(
         REQUIRED,
         title -> {
@@ -212,19 +209,7 @@ final class ColumnLayout {
       return false;
     }
     for (int position = 0; position < width(row); position++) {
-      String fault = fault(row, position);
-      if (fault != null && reported.add(position)) {
-        problems.add(
-            new Problem(
-                row.getStartingLineNumber(),
-                "",
-                "the column %s holds %s, %s give --ignore-columns %s (ignore_columns in the API)"
-                    .formatted(
-                        Problems.quote(name(position)),
-                        Problems.quote(CsvRow.text(row, position)),
-                        fault,
-                        asOption(position))));
-      }
+      others.report(row, position, fault(row, position));
     }
     return true;
   }
@@ -239,19 +224,6 @@ final class ColumnLayout {
           "the header holds values, and no row follows it, so the file may have lost its line breaks;"
               + " with curl, use --data-binary");
     }
-  }
-
-  private boolean isIgnored(int position, Set<String> skipped) {
-    boolean byTitle = skipped.contains(Titles.key(name(position)));
-    List<Integer> alike = twins.of(name(position));
-    if (byTitle && !alike.isEmpty()) {
-      throw problems.stop(
-          header.line(),
-          ("%s names both '%s' and '%s', so ignoring it would also drop the one that is read;"
-                  + " name the one to ignore in that way, by its place")
-              .formatted(Problems.quote(name(position)), place(alike.get(0)), place(alike.get(1))));
-    }
-    return byTitle || (goesByPlace(position) && skipped.contains(Titles.key(place(position))));
   }
 
   /** A column's own name goes before a synonym. */
@@ -285,26 +257,8 @@ final class ColumnLayout {
     return ColumnSynonyms.isDescriptive(name(position)) ? Use.PASSED_OVER : Use.UNKNOWN;
   }
 
-  /** A column with no title goes by its place, from 1. */
   private String name(int position) {
-    String title = header.titles().get(position);
-    return Titles.key(title).isEmpty() ? place(position) : title.strip();
-  }
-
-  /** A comma would part it in two. */
-  private String asOption(int position) {
-    return Problems.quote(
-        goesByPlace(position) ? place(position) : name(position).replace(",", ""));
-  }
-
-  /** A long title would be quoted only in part, and a twin's names another column too. */
-  private boolean goesByPlace(int position) {
-    return name(position).replace(",", "").length() > Problems.MAX_QUOTED
-        || !twins.of(name(position)).isEmpty();
-  }
-
-  private static String place(int position) {
-    return "column " + (position + 1);
+    return others.name(position);
   }
 
   private @Nullable String fault(CsvRecord row, int position) {
@@ -320,10 +274,8 @@ final class ColumnLayout {
         && !namesOtherwise(row, position, meant)) {
       return "but another column also gives the %s, and differs; make them agree, or"
           .formatted(meant.title());
-    } else if (use == Use.UNKNOWN && !isRowNumber(cell, position)) {
-      return "and is not known; rename it, or if it has no bearing on settlement,";
     }
-    return null;
+    return use == Use.UNKNOWN ? others.faultOfUnknown(cell, position) : null;
   }
 
   /** One party has a code, a name, a BIC and an LEI, and only its card can compare those. */
@@ -338,13 +290,6 @@ final class ColumnLayout {
         .filter(Titles.key(name(position))::endsWith)
         .findAny()
         .orElse("");
-  }
-
-  /** Data frames and reports number their rows in a first column with no title. */
-  private boolean isRowNumber(String cell, int position) {
-    return position == 0
-        && Titles.key(header.titles().getFirst()).isEmpty()
-        && WHOLE.matcher(cell).matches();
   }
 
   /**
@@ -392,9 +337,5 @@ final class ColumnLayout {
   /** Null if the cells at this position give no term. */
   @Nullable Column read(int position) {
     return position < uses.size() && uses.get(position) == Use.READ ? columns.get(position) : null;
-  }
-
-  private static Set<String> keys(List<String> titles) {
-    return titles.stream().map(Titles::key).collect(toSet());
   }
 }

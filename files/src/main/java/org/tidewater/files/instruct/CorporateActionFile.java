@@ -31,19 +31,14 @@ public final class CorporateActionFile {
   private static final String PAYING_LEDGER = "paying_ledger";
   private static final int RATE_DECIMALS = 12;
 
-  /** Says nothing of the decimal mark, as a comma between cells would. */
-  private static final char ANY_SEPARATOR = ';';
-
-  private static final CsvTable TABLE =
-      new CsvTable(
+  private static final SetupTable.Columns COLUMNS =
+      new SetupTable.Columns(
           List.of(ID, "type", "isin", "currency", RATE, RECORD_DATE),
           List.of(PAYMENT_DATE, EX_DATE, PAYING_LEDGER),
-          Map.of(
-              PAYMENT_DATE, Pattern.compile("^(pay|payable|value)(date|day|dt|time)?$"),
-              EX_DATE, Pattern.compile("^ex(div|coupon|day|dt|$)"),
-              PAYING_LEDGER, Pattern.compile("^pay(ing|er)")));
+          RATE);
 
-  private final NumberSpelling numbers;
+  private final @Nullable DecimalMark mark;
+  private final List<String> ignored;
   private final TimeSpelling times;
   private final @Nullable String payingLedger;
 
@@ -52,8 +47,10 @@ public final class CorporateActionFile {
       @Nullable DecimalMark mark,
       @Nullable DateOrder order,
       ZoneId zone,
+      List<String> ignored,
       @Nullable String payingLedger) {
-    this.numbers = new NumberSpelling(mark);
+    this.mark = mark;
+    this.ignored = ignored;
     this.times = new TimeSpelling(order, zone);
     this.payingLedger = payingLedger;
   }
@@ -62,48 +59,48 @@ public final class CorporateActionFile {
    * {@code check} refuses terms with an {@link ApiException}, which is reported by row and field.
    */
   public List<Terms> read(Path file, Consumer<Terms> check) throws IOException {
-    byte[] bytes = InstructionFile.load(file);
-    String source = file.toString();
-    TABLE.read(source, new ByteArrayInputStream(bytes), this::observe);
+    SetupTable.Rows<Terms> rows =
+        new SetupTable.Rows<>() {
+          @Override
+          public Terms read(CsvRow row, NumberSpelling.Reader numbers) {
+            Terms terms = terms(row, numbers);
+            try {
+              check.accept(terms);
+            } catch (ApiException e) {
+              throw row.problem(Objects.toString(e.error().field(), ""), e.error().message());
+            }
+            return terms;
+          }
+
+          @Override
+          public void observe(CsvRow row) {
+            Stream.of(RECORD_DATE, PAYMENT_DATE, EX_DATE).map(row::text).forEach(times::observe);
+          }
+
+          @Override
+          public String amount(Terms terms) {
+            return terms.rate();
+          }
+        };
     Map<String, Terms> all = new LinkedHashMap<>();
-    TABLE.read(
-        source,
-        new ByteArrayInputStream(bytes),
-        row -> {
-          Terms terms = read(row);
-          try {
-            check.accept(terms);
-          } catch (ApiException e) {
-            throw row.problem(Objects.toString(e.error().field(), ""), e.error().message());
-          }
-          if (all.put(terms.id(), terms) != null) {
-            throw row.problem(ID, "is in an earlier row too");
-          }
-        });
-    if (!Ending.endsInLineBreak(bytes)) {
-      // A rate that is cut short is still a rate, and no counterparty checks it.
-      throw new FileException(
-          source, List.of(new Problem(0, "", "the last row has no line break" + Ending.ADVICE)));
-    }
-    if (all.isEmpty()) {
-      throw new FileException(
-          source, List.of(new Problem(0, "", "it has no row below its header")));
-    }
+    new SetupTable<>(COLUMNS, rows, mark, ignored)
+        .read(
+            file,
+            (row, terms) -> {
+              if (all.put(terms.id(), terms) != null) {
+                throw row.problem(ID, "is in an earlier row too");
+              }
+            });
     return List.copyOf(all.values());
   }
 
-  private void observe(CsvRow row) {
-    numbers.observe(row.text(RATE));
-    Stream.of(RECORD_DATE, PAYMENT_DATE, EX_DATE).map(row::text).forEach(times::observe);
-  }
-
-  private Terms read(CsvRow row) {
+  private Terms terms(CsvRow row, NumberSpelling.Reader numbers) {
     return new Terms(
         row.parse(ID, CsvInstructions::intact),
         row.parse("type", CorporateActionFile::type),
         row.parse("isin", Words::code),
         row.parse("currency", Words::code),
-        row.parse(RATE, text -> numbers.plainTotal(text, RATE_DECIMALS, ANY_SEPARATOR)),
+        row.parse(RATE, text -> numbers.plain(text, RATE_DECIMALS, SetupTable.ANY_SEPARATOR)),
         date(row, RECORD_DATE),
         row.text(PAYMENT_DATE).isEmpty() ? null : date(row, PAYMENT_DATE),
         row.text(EX_DATE).isEmpty() ? null : date(row, EX_DATE),

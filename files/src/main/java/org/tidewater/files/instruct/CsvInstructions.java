@@ -42,22 +42,13 @@ final class CsvInstructions {
       Pattern.compile(
           "\\d([.,]\\d+)?[Ee]\\+\\d+|#\\D+(0!)?|(Err|Error|Errore|Fehler)\\h?:\\h?\\d{3}|=?\".*\"");
 
-  private interface NumberReader {
-    String plain(String text, int scale, char separator);
-  }
-
-  private static final int MAX_STATED = 100;
-
-  /** A total, as a row of the file spells it. */
-  private record Stated(long row, Total total, String text, char separator) {}
-
   private final ApiRules rules;
   private final List<String> ignored;
   private final NumberSpelling numbers;
   private final TimeSpelling times;
   private final RowWitnesses witnesses = new RowWitnesses();
   private final Set<Total> totalled = EnumSet.noneOf(Total.class);
-  private final List<Stated> stated = new ArrayList<>();
+  private final StatedTotals stated = new StatedTotals();
 
   /** By reference, whom each block's first row names. */
   private final Map<String, InstructionDraft.Names> partiesOfBlocks = new HashMap<>();
@@ -89,9 +80,7 @@ final class CsvInstructions {
     }
     pass(bytes, problems, layout -> drafting(layout, action));
     requireNonNull(ending).check(bytes, problems);
-    for (Stated each : stated) {
-      claim(each, problems, claims);
-    }
+    stated.claim(numbers, total -> total == Total.CONTROL_TOTAL ? largestScale : mostDecimals, problems, claims);
   }
 
   private void pass(byte[] bytes, Problems problems, Function<ColumnLayout, RowAction> reader) {
@@ -136,31 +125,10 @@ final class CsvInstructions {
       }
 
       private void keep(CsvRecord row, Map<Total, String> totals) {
-        long number = row.getStartingLineNumber();
-        totals.forEach((total, text) -> stated.add(new Stated(number, total, text, separator)));
+        stated.keep(row.getStartingLineNumber(), totals, separator, problems);
         totalled.addAll(totals.keySet());
-        if (stated.size() > MAX_STATED) {
-          throw problems.stop(number, "a file states at most " + MAX_STATED + " totals");
-        }
       }
     };
-  }
-
-  private void claim(Stated each, Problems problems, Consumer<Claim> claims) {
-    int scale =
-        each.total == Total.CONTROL_TOTAL
-            ? largestScale
-            : each.total == Total.QUANTITY_TOTAL ? mostDecimals : 0;
-    BigDecimal figure;
-    try {
-      figure = new BigDecimal(numbers.plainTotal(each.text, scale, each.separator));
-    } catch (IllegalArgumentException e) {
-      problems.add(
-          new Problem(
-              each.row, each.total.parameter(), Problems.quote(each.text) + ": " + e.getMessage()));
-      return;
-    }
-    claims.accept(new Claim(each.total, List.of(figure), "row " + each.row, 0));
   }
 
   private RowAction observing(ColumnLayout layout) {
@@ -214,7 +182,7 @@ final class CsvInstructions {
   }
 
   private InstructionDraft draft(
-      ColumnLayout layout, long number, List<String> row, NumberReader reader) {
+      ColumnLayout layout, long number, List<String> row, NumberSpelling.Reader reader) {
     InstructionDraft draft = new InstructionDraft(number, _ -> "");
     boolean isOfWorksheet =
         !layout.text(row, Column.AMENDMENT).isEmpty()
@@ -257,7 +225,7 @@ final class CsvInstructions {
       List<String> row,
       Column column,
       InstructionDraft draft,
-      NumberReader reader) {
+      NumberSpelling.Reader reader) {
     char separator = layout.header().separator();
     return switch (column) {
       case REFERENCE, COMMON_ID -> CsvInstructions::intact;

@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
  * them.
  */
 final class NumberSpelling {
+  /** One of the ways in which it reads a number. */
+  interface Reader {
+    String plain(String text, int scale, char separator);
+  }
+
   private static final Pattern GAP = Pattern.compile("[\\h'’]");
 
   private static final Pattern EXPONENT = Pattern.compile("\\d([.,]\\d{1,30})?[eE][-+]?\\d{1,2}");

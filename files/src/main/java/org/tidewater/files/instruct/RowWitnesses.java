@@ -1,5 +1,6 @@
 package org.tidewater.files.instruct;
 
+import org.tidewater.files.csv.CsvHeader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.util.regex.Pattern;
 import org.tidewater.files.csv.CsvRow;
@@ -14,8 +15,8 @@ final class RowWitnesses {
   private boolean countsUp = true;
 
   /** {@code serialPosition} is that of a column that tells the rows apart, or -1. */
-  void note(ColumnLayout layout, CsvRecord row, int serialPosition) {
-    leavesCellsOut |= row.getFieldCount() < layout.header().width();
+  void note(CsvHeader header, CsvRecord row, int serialPosition) {
+    leavesCellsOut |= row.getFieldCount() < header.width();
     String cell = serialPosition < 0 ? "" : CsvRow.text(row, serialPosition);
     countsUp = countsUp && SERIAL.matcher(cell).matches();
     if (countsUp) {

@@ -25,7 +25,7 @@ final class RunOns {
   /** A row that can be joined in more ways is refused untried. */
   private static final int MAX_READINGS = 64;
 
-  private static final int MAX_GROUPS = 8;
+  static final int MAX_GROUPS = 8;
   private static final int MAX_DECIMALS = 3;
   private static final Pattern NUMBER = Pattern.compile("\\d{1,30}(\\.\\d{1,30})?");
 
@@ -54,7 +54,7 @@ final class RunOns {
 
   /** For each row, before any is checked. */
   void observe(CsvRecord row) {
-    witnesses.note(layout, row, serialPosition);
+    witnesses.note(layout.header(), row, serialPosition);
   }
 
   /** {@code reader} gives the instruction that some cells make, or null if they make none. */

@@ -1,5 +1,10 @@
 package org.tidewater.files.instruct;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
+import java.util.function.UnaryOperator;
+import org.tidewater.files.instruct.SetupTable.Columns;
+import org.tidewater.files.instruct.SetupTable.Rows;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,98 +35,143 @@ public final class SetupFiles {
   private static final String AMOUNT = "amount";
   private static final String REFERENCE = "reference";
 
-  /** Says nothing of the decimal mark, as a comma between cells would. */
-  private static final char ANY_SEPARATOR = ';';
-
   private final ApiRules rules;
-  private final NumberSpelling numbers;
+  private final @Nullable DecimalMark mark;
+  private final List<String> ignored;
+  private final UnaryOperator<String> aliases;
 
-  /** {@code mark} is null if each file is to show which it uses. */
-  public SetupFiles(ApiRules rules, @Nullable DecimalMark mark) {
+  /**
+   * @param mark null if each file is to show which it uses
+   * @param aliases gives the account of an alias, or refuses with an IllegalArgumentException
+   */
+  public SetupFiles(
+      ApiRules rules,
+      @Nullable DecimalMark mark,
+      List<String> ignored,
+      UnaryOperator<String> aliases) {
     this.rules = rules;
-    this.numbers = new NumberSpelling(mark);
+    this.mark = mark;
+    this.ignored = ignored;
+    this.aliases = aliases;
   }
 
   public List<String> accounts(Path file) throws IOException {
-    return read(file, CsvTable.of(ACCOUNT), this::accountToOpen).stream().distinct().toList();
+    Set<String> all = new LinkedHashSet<>();
+    Columns columns = new Columns(List.of(ACCOUNT), List.of(), "");
+    new SetupTable<String>(columns, (row, _) -> accountToOpen(row), mark, ignored)
+        .read(file, (_, account) -> all.add(account));
+    return List.copyOf(all);
   }
 
-  /**
-   * A position with no reference gets one that follows from the prefix, its account and its asset,
-   * so that no second run or other file can book it again.
-   */
+  /** A position with no reference gets {@link #referenceOf its own}, which a rerun repeats. */
   public List<SupplyRequest> positions(Path file, String prefix) throws IOException {
-    Map<String, Long> seen = new HashMap<>();
-    return read(
-        file,
-        new CsvTable(List.of(ACCOUNT, ASSET, AMOUNT), List.of(REFERENCE)),
-        row -> {
-          String account = accountToOpen(row);
-          Asset asset = asset(row);
-          String own = prefix + " " + asset.code() + " " + Aliases.of(account);
-          refuseRepeat(seen, own, row, ASSET);
-          String reference = row.text(REFERENCE).isEmpty() ? own : reference(row, seen);
-          return SupplyRequest.of(reference, account, asset, units(row, asset));
-        });
+    Rows<SupplyRequest> rows =
+        new Rows<>() {
+          @Override
+          public SupplyRequest read(CsvRow row, NumberSpelling.Reader numbers) {
+            String account = accountToOpen(row);
+            Asset asset = asset(row);
+            String reference =
+                row.text(REFERENCE).isEmpty()
+                    ? referenceOf(prefix, account, asset.code())
+                    : reference(row);
+            return SupplyRequest.of(reference, account, asset, units(row, asset, numbers))
+                .asOpening(true);
+          }
+
+          @Override
+          public String amount(SupplyRequest position) {
+            return position.amount();
+          }
+
+          @Override
+          public @Nullable String quantity(SupplyRequest position) {
+            return ifSecurity(position.asset(), position.amount());
+          }
+        };
+    Map<String, Long> positions = new HashMap<>();
+    Map<String, Long> references = new HashMap<>();
+    List<SupplyRequest> all = new ArrayList<>();
+    Columns columns = new Columns(List.of(ACCOUNT, ASSET, AMOUNT), List.of(REFERENCE), AMOUNT);
+    new SetupTable<>(columns, rows, mark, ignored)
+        .read(
+            file,
+            (row, one) -> {
+              refuseRepeat(positions, one.asset() + " " + one.account(), row, ASSET);
+              refuseRepeat(references, one.reference(), row, REFERENCE);
+              all.add(one);
+            });
+    return all;
+  }
+
+  public static String referenceOf(String prefix, String account, String asset) {
+    return prefix + " " + asset + " " + Aliases.of(account);
   }
 
   public List<MoveRequest> moves(Path file) throws IOException {
-    Map<String, Long> seen = new HashMap<>();
-    return read(
-        file,
-        CsvTable.of(REFERENCE, "from", "to", ASSET, AMOUNT),
-        row -> {
-          Asset asset = asset(row);
-          String from = account(row, "from");
-          String to = account(row, "to");
-          long units = units(row, asset);
-          if (from.equals(to)) {
-            throw row.problem("to", "is the account that it comes from");
-          } else if (units == 0) {
-            throw row.problem(AMOUNT, "must be more than zero");
+    Rows<MoveRequest> rows =
+        new Rows<>() {
+          @Override
+          public MoveRequest read(CsvRow row, NumberSpelling.Reader numbers) {
+            Asset asset = asset(row);
+            String from = account(row, "from");
+            String to = account(row, "to");
+            long units = units(row, asset, numbers);
+            if (from.equals(to)) {
+              throw row.problem("to", "is the account that it comes from");
+            } else if (units == 0) {
+              throw row.problem(AMOUNT, "must be more than zero");
+            }
+            return MoveRequest.of(reference(row), from, to, asset, units);
           }
-          return MoveRequest.of(reference(row, seen), from, to, asset, units);
-        });
+
+          @Override
+          public String amount(MoveRequest move) {
+            return move.amount();
+          }
+
+          @Override
+          public @Nullable String quantity(MoveRequest move) {
+            return ifSecurity(move.asset(), move.amount());
+          }
+        };
+    Map<String, Long> references = new HashMap<>();
+    List<MoveRequest> all = new ArrayList<>();
+    Columns columns =
+        new Columns(List.of(REFERENCE, "from", "to", ASSET, AMOUNT), List.of(), AMOUNT);
+    new SetupTable<>(columns, rows, mark, ignored)
+        .read(
+            file,
+            (row, move) -> {
+              refuseRepeat(references, move.reference(), row, REFERENCE);
+              all.add(move);
+            });
+    return all;
   }
 
-  /** Twice, since a number is read by how the whole file spells its numbers. */
-  private <T> List<T> read(Path file, CsvTable table, Function<CsvRow, T> reader)
-      throws IOException {
-    byte[] bytes = InstructionFile.load(file);
-    List<T> all = new ArrayList<>();
-    String source = file.toString();
-    table.read(source, new ByteArrayInputStream(bytes), row -> numbers.observe(row.text(AMOUNT)));
-    table.read(source, new ByteArrayInputStream(bytes), row -> all.add(reader.apply(row)));
-    if (!Ending.endsInLineBreak(bytes)) {
-      // What is opened or booked cannot be loaded again, and no counterparty checks it.
-      throw new FileException(
-          source, List.of(new Problem(0, "", "the last row has no line break" + Ending.ADVICE)));
-    }
-    return all;
+  private static @Nullable String ifSecurity(String asset, String amount) {
+    return AssetCodes.parse(asset).tree() == Tree.CASH ? null : amount;
   }
 
   private String accountToOpen(CsvRow row) {
     String account = row.text(ACCOUNT);
-    if (!account.contains("/") && TotalRows.isSumLabel(account)) {
+    if (!account.contains("/") && TotalRows.isAnySumLabel(account)) {
       throw row.problem(ACCOUNT, "this looks like a row of sums; remove it");
     }
     return account(row, ACCOUNT);
   }
 
   private String account(CsvRow row, String column) {
-    return row.parse(column, text -> checked(text, rules::checkAccount));
+    return row.parse(column, text -> Aliases.isAlias(text) ? aliases.apply(text) : checked(text, rules::checkAccount));
   }
 
-  private String reference(CsvRow row, Map<String, Long> seen) {
-    String reference =
-        row.parse(
-            REFERENCE,
-            text ->
-                checked(
-                    checked(CsvInstructions.intact(text), Encoding::refuseGarbled),
-                    rules::checkReference));
-    refuseRepeat(seen, reference, row, REFERENCE);
-    return reference;
+  private String reference(CsvRow row) {
+    return row.parse(
+        REFERENCE,
+        text ->
+            checked(
+                checked(CsvInstructions.intact(text), Encoding::refuseGarbled),
+                rules::checkReference));
   }
 
   private static String checked(String text, Consumer<String> rule) {
@@ -145,11 +195,11 @@ public final class SetupFiles {
         });
   }
 
-  private long units(CsvRow row, Asset asset) {
+  private static long units(CsvRow row, Asset asset, NumberSpelling.Reader numbers) {
     return row.parse(
         AMOUNT,
         text ->
-            Decimals.parse(asset, numbers.plainTotal(text, AssetCodes.scale(asset), ANY_SEPARATOR))
+            Decimals.parse(asset, numbers.plain(text, AssetCodes.scale(asset), SetupTable.ANY_SEPARATOR))
                 .units());
   }
 }

@@ -31,15 +31,18 @@ final class Tally {
   }
 
   void add(InstructionRequest row) {
-    addTo(amounts, row.amount());
-    addTo(quantities, row.quantity());
+    add(row.amount(), row.quantity());
     hasFreeTransfer |= row.amount() == null;
+  }
+
+  void add(@Nullable String amount, @Nullable String quantity) {
+    addTo(amounts, amount);
+    addTo(quantities, quantity);
   }
 
   /** A message that is no instruction counts, and adds to no sum. */
   void addOther() {
-    addTo(amounts, null);
-    addTo(quantities, null);
+    add(null, null);
   }
 
   void check(Claim claim) {

@@ -1,5 +1,6 @@
 package org.tidewater.files.instruct;
 
+import java.util.function.IntFunction;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.util.EnumMap;
 import java.util.List;
@@ -34,10 +35,20 @@ final class TotalRows {
     return SUM_LABELS.contains(Titles.key(cell));
   }
 
+  /** Also of a row of sums over some of the rows, which states no total of the file. */
+  static boolean isAnySumLabel(String cell) {
+    return isSumLabel(cell) || isSumLabel(Titles.key(cell).replaceFirst("^sub", ""));
+  }
+
   /** What a row above the header states, as it is written. */
   static Map<Total, String> above(ColumnLayout layout, CsvRecord row) {
-    Map<Total, String> sums = sums(layout, row);
-    return sums.isEmpty() ? labelled(layout, row) : sums;
+    return in(row, layout.header().separator(), layout::read);
+  }
+
+  /** The same in any file. {@code read} gives the column that is read at a position, if any. */
+  static Map<Total, String> in(CsvRecord row, char separator, IntFunction<@Nullable Column> read) {
+    Map<Total, String> sums = sums(read, row);
+    return sums.isEmpty() ? labelled(separator, row) : sums;
   }
 
   /** The same, for a row below the header. */
@@ -49,14 +60,14 @@ final class TotalRows {
       return Map.of();
     }
     return row.getFields().stream().filter(cell -> !cell.isBlank()).count() > MOST_CELLS
-        ? sums(layout, row)
+        ? sums(layout::read, row)
         : above(layout, row);
   }
 
   /** Each number that follows a label, as in {@code Total amount: USD 5,000.00}. */
-  private static Map<Total, String> labelled(ColumnLayout layout, CsvRecord row) {
+  private static Map<Total, String> labelled(char separator, CsvRecord row) {
     Map<Total, String> stated = new EnumMap<>(Total.class);
-    String line = String.join(String.valueOf(layout.header().separator()), row.getFields());
+    String line = String.join(String.valueOf(separator), row.getFields());
     for (Matcher figure = FIGURE.matcher(line); figure.find(); ) {
       Total total = labelIn(figure.group(1));
       if (total != null) {
@@ -82,12 +93,12 @@ final class TotalRows {
   }
 
   /** A spreadsheet's row of sums. */
-  private static Map<Total, String> sums(ColumnLayout layout, CsvRecord row) {
+  private static Map<Total, String> sums(IntFunction<@Nullable Column> read, CsvRecord row) {
     Map<Total, String> sums = new EnumMap<>(Total.class);
     boolean hasLabel = false;
     for (int position = 0; position < row.getFieldCount(); position++) {
       String cell = CsvRow.text(row, position);
-      Column column = layout.read(position);
+      Column column = read.apply(position);
       if (cell.isEmpty()) {
         continue;
       }

@@ -1,5 +1,6 @@
 package org.tidewater.files.iso;
 
+import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
@@ -36,11 +37,19 @@ final class Wrappers {
   private static final Pattern BASE_64 =
       Pattern.compile("([A-Za-z0-9+/]{4})+([A-Za-z0-9+/]{2}[A-Za-z0-9+/=]=)?");
 
-  /** A total that is stated more than once is either repeated, or given in parts. */
+  /**
+   * A total that is stated in several places. Elements of one name, such as a manifest's entries,
+   * each give a part. Others, such as a header and a trailer, may repeat it.
+   */
   private record Stated(String name, BigDecimal sum, @Nullable BigDecimal each) {
     Stated and(Stated other) {
       boolean same = each != null && other.each != null && each.compareTo(other.each) == 0;
       return new Stated(name, sum.add(other.sum), same ? each : null);
+    }
+
+    Stated plus(Stated part) {
+      BigDecimal both = sum.add(part.sum);
+      return new Stated(name, both, each == null || part.each == null ? null : each.add(part.each));
     }
   }
 
@@ -49,7 +58,10 @@ final class Wrappers {
     final long messagesBefore;
     final boolean inHeader;
     final boolean ignored;
-    final Map<Total, Stated> totals = new EnumMap<>(Total.class);
+
+    /** By the name of the element or attribute within it that states them. */
+    final Map<String, Map<Total, Stated>> stated = new TreeMap<>();
+
     boolean hasParts;
     boolean hasContent;
     int values;
@@ -62,6 +74,16 @@ final class Wrappers {
       this.messagesBefore = messagesBefore;
       this.inHeader = inHeader;
       this.ignored = ignored;
+    }
+
+    void add(String part, Total total, Stated figure) {
+      stated.computeIfAbsent(part, _ -> new EnumMap<>(Total.class)).merge(total, figure, Stated::plus);
+    }
+
+    Map<Total, Stated> totals() {
+      Map<Total, Stated> all = new EnumMap<>(Total.class);
+      stated.values().forEach(part -> part.forEach((total, one) -> all.merge(total, one, Stated::and)));
+      return all;
     }
   }
 
@@ -129,7 +151,7 @@ final class Wrappers {
       return;
     }
     outer.hasContent |= left.hasContent;
-    left.totals.forEach((total, stated) -> outer.totals.merge(total, stated, Stated::and));
+    left.totals().forEach((total, stated) -> outer.add(left.name, total, stated));
     boolean isGroup = left.hasContent && (left.hasParts || left.values > 1);
     if (isGroup && !left.inHeader && outer.unread == null) {
       outer.unread = unread(left.name, messages, "is neither a known message nor a header");
@@ -146,7 +168,7 @@ final class Wrappers {
     if (wrapper.unread != null) {
       problems.add(wrapper.unread);
     }
-    wrapper.totals.forEach((total, stated) ->
+    wrapper.totals().forEach((total, stated) ->
         claims.accept(
             new Claim(
                 total,
@@ -158,7 +180,7 @@ final class Wrappers {
   private void state(Open element, Total total, String name, String text) {
     try {
       BigDecimal figure = total.parse(text);
-      element.totals.merge(total, new Stated(name, figure, figure), Stated::and);
+      element.add(name, total, new Stated(name, figure, figure));
     } catch (IllegalArgumentException e) {
       problems.add(
           new Problem(

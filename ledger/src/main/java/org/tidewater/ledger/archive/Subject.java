@@ -1,5 +1,7 @@
 package org.tidewater.ledger.archive;
 
+import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.protocol.value.Asset;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Access;
@@ -123,6 +125,11 @@ public record Subject(int kind, String owner, String text) {
   /** A reference as that of a pool's part. It has a note, and no refusals. */
   public static Subject part(ClientId client, Reference reference) {
     return new Subject(43, client.value(), reference.composed());
+  }
+
+  /** It has a note, and no refusals. */
+  public static Subject opening(AccountPath account, Asset asset) {
+    return new Subject(81, account.value(), asset.code());
   }
 
   public static Subject child(LedgerName child) {

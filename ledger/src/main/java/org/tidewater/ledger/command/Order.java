@@ -422,19 +422,42 @@ public sealed interface Order {
     }
   }
 
-  /** Between two of this ledger's own accounts, at once. */
-  record Move(AccountPath from, AccountPath to, Leg leg) implements Order {
+  /**
+   * Between two of this ledger's own accounts, at once.
+   *
+   * @param opening whether it books an opening position, which each account gets once for an asset
+   */
+  record Move(AccountPath from, AccountPath to, Leg leg, boolean opening) implements Order {
+    public Move(AccountPath from, AccountPath to, Leg leg) {
+      this(from, to, leg, false);
+    }
+
     @Override
     public Move rescaled(UnaryOperator<Asset> scale) {
-      return new Move(from, to, leg.rescaled(scale.apply(leg.asset())));
+      return new Move(from, to, leg.rescaled(scale.apply(leg.asset())), opening);
+    }
+
+    /** A position that 0.6.0 booked is not marked as one. */
+    @Override
+    public Move simplified() {
+      return new Move(from, to, leg).rescaled(Asset::inWholeUnits);
     }
   }
 
-  /** At a root: creates value in one of its own accounts. */
-  record Issue(AccountPath account, Leg leg) implements Order {
+  /** At a root: creates value in one of its own accounts. {@code opening} is as for a move. */
+  record Issue(AccountPath account, Leg leg, boolean opening) implements Order {
+    public Issue(AccountPath account, Leg leg) {
+      this(account, leg, false);
+    }
+
     @Override
     public Issue rescaled(UnaryOperator<Asset> scale) {
-      return new Issue(account, leg.rescaled(scale.apply(leg.asset())));
+      return new Issue(account, leg.rescaled(scale.apply(leg.asset())), opening);
+    }
+
+    @Override
+    public Issue simplified() {
+      return new Issue(account, leg).rescaled(Asset::inWholeUnits);
     }
   }
 

@@ -27,6 +27,9 @@ public final class OrderCodec {
   /** A level above the first, and then the order as it would be at the first. */
   private static final int LATER_LEVEL = 8;
 
+  private static final int OPENING_MOVE = 9;
+  private static final int OPENING_ISSUE = 10;
+
   private static final int SETTLE = 0x80;
   private static final int HASH_BYTES = 4 * Long.BYTES;
 
@@ -137,10 +140,10 @@ public final class OrderCodec {
     switch (order) {
       case Order.Settle settle -> write(settle, true, out);
       case Order.Move move -> {
-        Compact.writeText(move.from().value(), out.writeByte(MOVE));
+        Compact.writeText(move.from().value(), out.writeByte(move.opening() ? OPENING_MOVE : MOVE));
         write(move.to(), move.leg(), out);
       }
-      case Order.Issue issue -> write(issue.account(), issue.leg(), out.writeByte(ISSUE));
+      case Order.Issue issue -> write(issue.account(), issue.leg(), out.writeByte(issue.opening() ? OPENING_ISSUE : ISSUE));
       case Order.Redeem redeem -> write(redeem.account(), redeem.leg(), out.writeByte(REDEEM));
     }
   }
@@ -258,8 +261,8 @@ public final class OrderCodec {
   public static Order read(ByteReader in, Abridgement abridgement) {
     int first = in.readByte();
     return switch (first) {
-      case MOVE -> new Order.Move(readAccount(in), readAccount(in), readLeg(in));
-      case ISSUE -> new Order.Issue(readAccount(in), readLeg(in));
+      case MOVE, OPENING_MOVE -> new Order.Move(readAccount(in), readAccount(in), readLeg(in), first == OPENING_MOVE);
+      case ISSUE, OPENING_ISSUE -> new Order.Issue(readAccount(in), readLeg(in), first == OPENING_ISSUE);
       case REDEEM -> new Order.Redeem(readAccount(in), readLeg(in));
       case LATER_LEVEL -> readSettle(in.readByte(), in.readByte(), in, abridgement);
       default ->

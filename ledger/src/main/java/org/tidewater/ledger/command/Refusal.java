@@ -12,6 +12,9 @@ public enum Refusal {
   ASSET_NOT_HELD_HERE("this ledger is not in that asset's tree"),
   NOT_A_ROOT("only the root of an asset's tree issues and redeems it"),
   INSUFFICIENT_BALANCE("the account's unlocked balance is too small"),
+  POSITION_BOOKED("this opening position has been booked under another reference or client"),
+  POSITION_CONFLICT(
+      "the account has had another opening position in this asset, or holds some; use a move"),
   TOO_LARGE("the amount in issue would not fit in 63 bits"),
   REFERENCE_CONFLICT("this reference is in use for a different instruction"),
   UNKNOWN_REFERENCE("no instruction has this reference"),

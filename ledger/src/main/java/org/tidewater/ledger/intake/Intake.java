@@ -178,13 +178,14 @@ public record Intake(
         book.debit(ResolvedLeg.of(book.get(move.from()), move.leg()), cause);
         book.credit(ResolvedLeg.of(book.get(move.to()), move.leg()), cause);
       }
-      case Order.Issue(AccountPath account, Leg leg) ->
+      case Order.Issue(AccountPath account, Leg leg, _) ->
           book.credit(
               ResolvedLeg.of(book.get(account), leg), Cause.local(Cause.Kind.ISSUE, request));
       case Order.Redeem(AccountPath account, Leg leg) ->
           book.debit(
               ResolvedLeg.of(book.get(account), leg), Cause.local(Cause.Kind.REDEEM, request));
     }
+    new Openings(book, archive).note(request.order());
     return archive.addDone(request.client(), request.reference(), request.order());
   }
 }

@@ -105,6 +105,7 @@ public final class Vetting {
           checkAccount(move.from(), Field.FROM)
               .or(() -> checkAccount(move.to(), Field.TO))
               .or(() -> unless(!move.from().equals(move.to()), Refusal.SAME_ACCOUNT, Field.TO))
+              .or(() -> new Openings(book, archive).check(move))
               .or(() -> checkFunds(move.from(), move.leg()));
       case Order.Issue issue ->
           checkRoot(issue.account(), issue.leg())
@@ -115,6 +116,7 @@ public final class Vetting {
                       !Publisher.hasOtherDecimals(book, issue.leg().asset()),
                       Refusal.UNKNOWN_INSTRUMENT,
                       Field.ASSET))
+              .or(() -> new Openings(book, archive).check(issue))
               .or(() -> unless(book.hasRoomFor(issue.leg()), Refusal.TOO_LARGE, Field.AMOUNT));
       case Order.Redeem redeem ->
           checkRoot(redeem.account(), redeem.leg())

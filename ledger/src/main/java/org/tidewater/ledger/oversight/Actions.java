@@ -206,9 +206,9 @@ public final class Actions {
   /** The terms of a move, an issue or a redemption. Empty for an order that can be looked up. */
   public static String text(Order order) {
     return switch (order) {
-      case Order.Move(var from, var to, var leg) ->
+      case Order.Move(var from, var to, var leg, _) ->
           "move " + text(leg) + " from " + from.value() + " to " + to.value();
-      case Order.Issue(var account, var leg) -> "issue " + text(leg) + " into " + account.value();
+      case Order.Issue(var account, var leg, _) -> "issue " + text(leg) + " into " + account.value();
       case Order.Redeem(var account, var leg) -> "redeem " + text(leg) + " from " + account.value();
       case Order.Settle _ -> "";
     };

@@ -273,15 +273,18 @@ public final class Orders {
     return new Order.Move(
         account("from", request.from()),
         account("to", request.to()),
-        leg(request.asset(), request.amount(), listed));
+        leg(request.asset(), request.amount(), listed), Boolean.TRUE.equals(request.opening()));
   }
 
   public static Order.Issue issue(SupplyRequest request, InstrumentList listed) {
     return new Order.Issue(
-        account("account", request.account()), leg(request.asset(), request.amount(), listed));
+        account("account", request.account()), leg(request.asset(), request.amount(), listed), Boolean.TRUE.equals(request.opening()));
   }
 
   public static Order.Redeem redeem(SupplyRequest request, InstrumentList listed) {
+    if (Boolean.TRUE.equals(request.opening())) {
+      throw Fields.invalid("opening", "a redemption is no opening position");
+    }
     return new Order.Redeem(
         account("account", request.account()), leg(request.asset(), request.amount(), listed));
   }

@@ -122,6 +122,8 @@ public final class Refusals {
       case NOT_A_LEAF -> ErrorCode.NOT_A_LEAF;
       case UNDER_A_LEAF -> ErrorCode.UNDER_A_LEAF;
       case OMNIBUS_ACCOUNT -> ErrorCode.OMNIBUS_ACCOUNT;
+      case POSITION_BOOKED -> ErrorCode.POSITION_BOOKED;
+      case POSITION_CONFLICT -> ErrorCode.POSITION_CONFLICT;
       case SAME_ACCOUNT -> ErrorCode.SAME_ACCOUNT;
       case TOO_MANY_ACCOUNTS -> ErrorCode.TOO_MANY_ACCOUNTS;
       case ASSET_NOT_HELD_HERE -> ErrorCode.ASSET_NOT_HELD_HERE;

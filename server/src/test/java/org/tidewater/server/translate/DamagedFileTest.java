@@ -215,6 +215,15 @@ class DamagedFileTest {
   }
 
   @Test
+  void aManifestsEqualEntriesAreAddedUp() {
+    String entry = "<MnfstData><NbOfDocs>1</NbOfDocs></MnfstData>";
+    String manifest = "<PyldDesc>" + entry + entry + "</PyldDesc>";
+
+    assertThat(read(manifest + sale("A") + sale("B"))).hasSize(2);
+    refused(manifest + sale("A"), "NbOfDocs gives 2", "cut off");
+  }
+
+  @Test
   void aCountMayBeGivenInParts() {
     String one = "<GrpHdr><NbOfTxs>1</NbOfTxs></GrpHdr>";
 

@@ -51,9 +51,9 @@ final class ExpectedPostings {
 
   private void add(SimulatedParty party) {
     switch (party.order()) {
-      case Order.Issue(AccountPath account, Leg leg) -> addSupply(party, account, leg, 1);
+      case Order.Issue(AccountPath account, Leg leg, _) -> addSupply(party, account, leg, 1);
       case Order.Redeem(AccountPath account, Leg leg) -> addSupply(party, account, leg, -1);
-      case Order.Move(AccountPath from, AccountPath to, Leg leg) -> {
+      case Order.Move(AccountPath from, AccountPath to, Leg leg, _) -> {
         post(party, party.ledger(), from, leg, -1);
         post(party, party.ledger(), to, leg, 1);
       }

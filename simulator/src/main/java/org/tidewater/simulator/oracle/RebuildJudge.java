@@ -286,11 +286,11 @@ public final class RebuildJudge {
   void post(Paper paper, @Nullable Long price, BiConsumer<Pocket, Long> books) {
     LedgerName ledger = paper.ledger();
     switch (paper.request().order()) {
-      case Order.Issue(AccountPath to, Leg leg) ->
+      case Order.Issue(AccountPath to, Leg leg, _) ->
           books.accept(new Pocket(ledger, to, leg.asset()), leg.amount().units());
       case Order.Redeem(AccountPath from, Leg leg) ->
           books.accept(new Pocket(ledger, from, leg.asset()), -leg.amount().units());
-      case Order.Move(AccountPath from, AccountPath to, Leg leg) -> {
+      case Order.Move(AccountPath from, AccountPath to, Leg leg, _) -> {
         books.accept(new Pocket(ledger, from, leg.asset()), -leg.amount().units());
         books.accept(new Pocket(ledger, to, leg.asset()), leg.amount().units());
       }

@@ -259,10 +259,10 @@ final class LateCopies {
     Map<AccountPath, Long> expected = new HashMap<>();
     for (Order order : booked) {
       switch (order) {
-        case Order.Issue(var to, var leg) -> expected.merge(to, leg.amount().units(), Long::sum);
+        case Order.Issue(var to, var leg, _) -> expected.merge(to, leg.amount().units(), Long::sum);
         case Order.Redeem(var from, var leg) ->
             expected.merge(from, -leg.amount().units(), Long::sum);
-        case Order.Move(var from, var to, var leg) -> {
+        case Order.Move(var from, var to, var leg, _) -> {
           expected.merge(from, -leg.amount().units(), Long::sum);
           expected.merge(to, leg.amount().units(), Long::sum);
         }
