@@ -15,21 +15,19 @@ public final class Camt054 {
 
   private final Writer out;
   private final StatementPage page;
-  private final Function<StatementPage.Booking, List<Details>> shares;
 
-  private Camt054(Writer out, StatementPage page, Market market) {
+  private Camt054(Writer out, StatementPage page) {
     this.out = out;
     this.page = page;
-    this.shares = page.sharesBy(InstructionRequest::cashAccount, market);
   }
 
-  public static void write(Writer out, StatementPage page, Instant now, Market market) {
+  public static void write(Writer out, StatementPage page, Instant now) {
     out.document(
-        VERSION, "BkToCstmrDbtCdtNtfctn", () -> new Camt054(out, page, market).report(now));
+        VERSION, "BkToCstmrDbtCdtNtfctn", () -> new Camt054(out, page).report(now));
   }
 
   private void report(Instant now) {
-    out.put("GrpHdr/MsgId", page.id());
+    out.put("GrpHdr/MsgId", page.messageId());
     out.put("GrpHdr/CreDtTm", now);
     page.writeNumber(out, "GrpHdr/MsgPgntn");
     out.put("GrpHdr/AddtlInf", page.heading().provisional() ? "provisional" : null);
@@ -70,7 +68,7 @@ public final class Camt054 {
     }
     out.put("BkTxCd/Prtry/Cd", movement.kind());
     out.put("BkTxCd/Prtry/Issr", "Tidewater");
-    List<Details> paidFor = shares.apply(booking);
+    List<Details> paidFor = booking.details();
     if (paidFor.isEmpty()) {
       out.put("NtryDtls/TxDtls/Refs/AcctOwnrTxId", booking.reference());
       out.put("NtryDtls/TxDtls/AddtlTxInf", booking.progress());

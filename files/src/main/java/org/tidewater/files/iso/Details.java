@@ -82,12 +82,18 @@ record Details(
   /** {@code within} is empty, or a path that ends in a slash. */
   void writeParties(Writer out, String within) {
     boolean delivers = instruction.side() == Side.DELIVER;
-    out.party(
-        within + "DlvrgSttlmPties/Pty1",
-        delivers ? instruction.party() : instruction.counterparty());
-    out.party(
-        within + "RcvgSttlmPties/Pty1",
-        delivers ? instruction.counterparty() : instruction.party());
+    writeChain(out, within + "DlvrgSttlmPties/", delivers);
+    writeChain(out, within + "RcvgSttlmPties/", !delivers);
+  }
+
+  /** The standard demands the other side's depository and party. A ledger knows neither's code. */
+  private void writeChain(Writer out, String chain, boolean isOwn) {
+    if (isOwn) {
+      out.party(chain + "Pty1", instruction.party());
+    } else {
+      out.party(chain + "Dpstry", "Tidewater depository");
+      out.party(chain + "Pty1", requireNonNullElse(instruction.counterparty(), "NOTPROVIDED"));
+    }
   }
 
   String payment() {

@@ -14,13 +14,11 @@ public final class Semt017 {
   private final Writer out;
   private final StatementPage page;
   private final Market market;
-  private final Function<StatementPage.Booking, List<Details>> shares;
 
   private Semt017(Writer out, StatementPage page, Market market) {
     this.out = out;
     this.page = page;
     this.market = market;
-    this.shares = page.sharesBy(InstructionRequest::securitiesAccount, market);
   }
 
   public static void write(Writer out, StatementPage page, Market market) {
@@ -61,8 +59,8 @@ public final class Semt017 {
         "FinInstrmDtls",
         () -> {
           out.put("FinInstrmId/ISIN", isin);
-          balance("OpngBal", page.number() == 1 ? "Frst" : "Intrmy", isin, opening);
-          balance("ClsgBal", page.isLast() ? "Fnl" : "Intrmy", isin, closing);
+          balance("OpngBal", bookings.getFirst().isFirst() ? "Frst" : "Intrmy", isin, opening);
+          balance("ClsgBal", bookings.getLast().isLast() ? "Fnl" : "Intrmy", isin, closing);
           bookings.forEach(booking -> out.group("Tx", () -> transaction(booking)));
         });
   }
@@ -78,7 +76,8 @@ public final class Semt017 {
 
   private void transaction(StatementPage.Booking booking) {
     Statement.Movement movement = booking.movement();
-    Details share = shares.apply(booking).stream().findFirst().orElse(null);
+    Details share = booking.details().stream().findFirst().orElse(null);
+    Statement.Movement cash = booking.cash();
     if (share == null) {
       out.put("AcctOwnrTxId", booking.reference());
     } else {
@@ -93,12 +92,19 @@ public final class Semt017 {
     if (share != null) {
       share.writeCash(out, "TxDtls/PstngAmt", "CdtDbt", share.instruction().amount());
       out.put("TxDtls/TradDt/Dt/Dt", share.tradeDate());
+    } else if (cash != null) {
+      out.amount("TxDtls/PstngAmt/Amt", cash.asset(), cash.amount().replace("-", ""));
+      out.put("TxDtls/PstngAmt/CdtDbt", booking.isDebit() ? "CRDT" : "DBIT");
     }
     out.put("TxDtls/FctvSttlmDt/DtTm", movement.time());
     if (share != null) {
       share.writeParties(out, "TxDtls/");
     }
-    out.put("TxDtls/TxAddtlDtls", booking.progress());
+    boolean lacksAmount = movement.kind().equals("trade") && share == null && cash == null;
+    String progress = booking.progress();
+    out.put(
+        "TxDtls/TxAddtlDtls",
+        progress == null && lacksAmount ? "No cash for this trade is booked beside it" : progress);
   }
 
   private static @Nullable String typeOf(Statement.Movement movement) {

@@ -19,8 +19,57 @@ import org.tidewater.api.json.Statement;
 /** So many of a statement's movements as are one message. */
 public record StatementPage(
     Statement.Heading heading, int number, boolean isLast, List<Booking> bookings) {
-  /** {@code cause} is the trade or the transfer that made it, if that is kept and may be seen. */
-  public record Booking(Statement.Movement movement, @Nullable InstructionState cause) {
+  /** What a movement's trade or transfer says of it. It keeps no more of a block than that. */
+  public static final class Shares {
+    public static final Shares NONE = new Shares(List.of());
+
+    private final List<Details> details;
+
+    private Shares(List<Details> details) {
+      this.details = details;
+    }
+
+    /** Works a block out once, for all its movements in one tree. */
+    public static Function<Statement.Movement, Shares> of(
+        InstructionState cause, boolean isOfCash, Market market) {
+      if (cause.parts() != null) {
+        List<Instalment> parts = Instalment.allOf(cause, market);
+        return movement ->
+            new Shares(
+                parts.stream()
+                    .filter(part -> part.hash().equals(movement.hash()))
+                    .map(Instalment::details)
+                    .toList());
+      }
+      Function<InstructionRequest, @Nullable String> account =
+          isOfCash ? InstructionRequest::cashAccount : InstructionRequest::securitiesAccount;
+      Map<String, List<Details>> byAccount =
+          Sese025.sharesOf(cause, market).stream()
+              .map(Sese025.Confirmed::details)
+              .collect(groupingBy(one -> requireNonNullElse(account.apply(one.instruction()), "")));
+      return movement -> new Shares(byAccount.getOrDefault(movement.account(), List.of()));
+    }
+
+    public int size() {
+      return details.size();
+    }
+  }
+
+  /**
+   * @param cash the same settlement's cash in this account, for when it has no shares
+   * @param isFirst whether it is the statement's first of its account and asset; likewise {@code
+   *     isLast}
+   */
+  public record Booking(
+      Statement.Movement movement,
+      Shares shares,
+      Statement.@Nullable Movement cash,
+      boolean isFirst,
+      boolean isLast) {
+    List<Details> details() {
+      return shares.details;
+    }
+
     boolean isDebit() {
       return movement.amount().startsWith("-");
     }
@@ -31,15 +80,6 @@ public record StatementPage(
           ? null
           : "PARTS: %s settled, %s remaining"
               .formatted(movement.settledQuantity(), movement.remainingQuantity());
-    }
-
-    /** The part that it books, if its cause went in parts. */
-    Optional<Instalment> instalment(Market market) {
-      return cause == null || cause.parts() == null
-          ? Optional.empty()
-          : Instalment.allOf(cause, market).stream()
-              .filter(part -> part.hash().equals(movement.hash()))
-              .findAny();
     }
 
     String size() {
@@ -56,11 +96,16 @@ public record StatementPage(
     return requireNonNullElse(heading.account(), heading.ledger());
   }
 
-  /** The same for each page, and whenever the same period is asked for. */
+  /** The same for each page, and whenever the same period is asked for once it is final. */
   String id() {
-    return Aliases.of(
+    String period =
         String.join(
-            "\n", heading.ledger(), account(), heading.asset(), heading.from(), heading.to()));
+            "\n", heading.ledger(), account(), heading.asset(), heading.from(), heading.to());
+    return Aliases.of(heading.provisional() ? period + "\nprovisional" : period);
+  }
+
+  String messageId() {
+    return number == 1 ? id() : Aliases.of(id() + " " + number);
   }
 
   /** ISO's periods include their ends. */
@@ -82,25 +127,5 @@ public record StatementPage(
                 one -> one.movement().account(),
                 TreeMap::new,
                 groupingBy(one -> one.movement().asset(), TreeMap::new, Collectors.toList())));
-  }
-
-  /** Finds a booking's cause as it is confirmed for that account, and works out each block once. */
-  Function<Booking, List<Details>> sharesBy(
-      Function<InstructionRequest, @Nullable String> account, Market market) {
-    IdentityHashMap<InstructionState, Map<String, List<Details>>> known = new IdentityHashMap<>();
-    Function<InstructionState, Map<String, List<Details>>> sharing =
-        cause ->
-            Sese025.sharesOf(cause, market).stream()
-                .map(Sese025.Confirmed::details)
-                .collect(
-                    groupingBy(one -> requireNonNullElse(account.apply(one.instruction()), "")));
-    return booking ->
-        booking.cause() == null
-            ? List.of()
-            : booking.cause().parts() != null
-                ? booking.instalment(market).map(Instalment::details).stream().toList()
-                : known
-                    .computeIfAbsent(booking.cause(), sharing)
-                    .getOrDefault(booking.movement().account(), List.of());
   }
 }

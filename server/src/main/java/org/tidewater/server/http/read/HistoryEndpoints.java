@@ -148,8 +148,9 @@ public final class HistoryEndpoints {
                   out -> views.write(heading, reader.get(), new StatementCsv(out, mayHaveParts)));
       case SEMT017, CAMT054 -> {
         IsoStatements iso = new IsoStatements(caller, reply);
+        // Its pages, and a count for each holding, take room as a frozen ledger does.
         new DownloadReply(caller, reply, HttpHeaderValues.APPLICATION_XML.toString(), name + ".xml")
-            .sendFromDisk(out -> iso.writeBooked(format, heading, reader.get(), now, out));
+            .send(out -> iso.writeBooked(format, heading, reader, now, out));
       }
     }
   }

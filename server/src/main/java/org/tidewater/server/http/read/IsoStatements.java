@@ -1,5 +1,10 @@
 package org.tidewater.server.http.read;
 
+import java.util.LinkedHashMap;
+import java.util.Collections;
+import java.util.function.Function;
+import org.tidewater.files.iso.StatementPage.Shares;
+import static java.util.Objects.requireNonNull;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -71,7 +76,7 @@ public final class IsoStatements {
   void writeBooked(
       Statement.Format format,
       Statement.Heading heading,
-      StatementReader reader,
+      Supplier<StatementReader> reader,
       Instant now,
       OutputStream bytes) {
     StatementViews views = new StatementViews(caller.subtree());
@@ -79,30 +84,47 @@ public final class IsoStatements {
         bytes,
         out -> {
           try {
-            views.write(heading, reader, new StatementIso(out, format, market, now, this::explain));
+            StatementIso.Causes causes =
+                (movements, enough) -> explain(movements, enough, format == Statement.Format.CAMT054);
+            StatementIso pages = new StatementIso(out, format, market, now, causes, reader);
+            views.write(heading, reader.get(), pages);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
         });
   }
 
-  private List<StatementPage.Booking> explain(List<Statement.Movement> movements) {
-    List<Key> keys = movements.stream().map(Key::of).filter(Objects::nonNull).distinct().toList();
-    Map<Key, InstructionState> causes = new HashMap<>();
-    for (int done = 0; done < keys.size(); ) {
+  /** Each block is dropped as soon as its shares on this page are known. */
+  private List<Shares> explain(List<Statement.Movement> movements, int enough, boolean isOfCash) {
+    Map<Key, List<Integer>> places = new LinkedHashMap<>();
+    for (int place = 0; place < movements.size(); place++) {
+      Key key = Key.of(movements.get(place));
+      if (key != null) {
+        places.computeIfAbsent(key, _ -> new ArrayList<>()).add(place);
+      }
+    }
+    List<Key> keys = List.copyOf(places.keySet());
+    List<Shares> shares = new ArrayList<>(Collections.nCopies(movements.size(), Shares.NONE));
+    for (int done = 0, weight = 0; done < keys.size(); ) {
       List<Key> left = keys.subList(done, keys.size());
       for (Optional<Instruction> found : job.readAsItStands(books -> lookUpSome(left, books))) {
         Key key = keys.get(done++);
+        List<Integer> own = requireNonNull(places.get(key));
+        if (weight >= enough) {
+          return shares.subList(0, own.getFirst());
+        }
         // A reference may have been used again since.
-        found
-            .filter(one -> hashesOf(one).map(String::valueOf).anyMatch(key.hash()::equals))
-            .map(one -> InstructionViews.state(new ClientId(key.client()), one, 0))
-            .ifPresent(state -> causes.put(key, state));
+        if (found.isPresent() && hashesOf(found.get()).map(String::valueOf).anyMatch(key.hash()::equals)) {
+          InstructionState cause = InstructionViews.state(new ClientId(key.client()), found.get(), 0);
+          Function<Statement.Movement, Shares> sharing = Shares.of(cause, isOfCash, market);
+          for (int place : own) {
+            shares.set(place, sharing.apply(movements.get(place)));
+            weight += shares.get(place).size();
+          }
+        }
       }
     }
-    return movements.stream()
-        .map(one -> new StatementPage.Booking(one, causes.get(Key.of(one))))
-        .toList();
+    return shares;
   }
 
   private static Stream<HashLock> hashesOf(Instruction one) {

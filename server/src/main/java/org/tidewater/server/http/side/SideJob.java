@@ -74,7 +74,8 @@ public final class SideJob {
         .loop()
         .execute(() -> {
           try {
-            if (reply.isReleased()) {
+            // A download is released once its head has been sent.
+            if (reply.stream() == null ? reply.isReleased() : !reply.canBeSent()) {
               throw new ApiException(Refusals.of(Failure.UNAVAILABLE));
             }
 
