@@ -117,8 +117,7 @@ final class Parts {
     } else if (trees.hasOpenRecords(child)) {
       return Refusal.CHILD_HAS_WORK;
     }
-    boolean isInDoubt = rebuild.whyUnreadable(AccountPath.omnibusOf(child), _ -> true) != null;
-    return isInDoubt || actions.owes(child) ? Refusal.CHILD_IS_OWED : null;
+    return rebuild.mayOwe(child) || actions.owes(child) ? Refusal.CHILD_IS_OWED : null;
   }
 
   long usedBytes() {

@@ -248,7 +248,7 @@ final class RecoveryWatch {
           "%s is frozen, because its neighbours have messages that its keeper lacks. If no later disk is left, run 'tidewater rebuild'; see %s"
               .formatted(ledger, RUNBOOK));
     } else if (now.stage() == Condition.Stage.UNCONFIRMED) {
-      return Optional.of(ledger + " waits to hear from " + String.join(", ", now.unheard()));
+      return Optional.of(RebuildWatch.unconfirmed(now));
     } else if (!cover.isCovered()) {
       return Optional.of(ledger + " is " + cover.describe());
     }

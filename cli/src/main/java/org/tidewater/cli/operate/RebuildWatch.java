@@ -54,9 +54,18 @@ public final class RebuildWatch {
       hasAsked = true;
       return Optional.of(now.ledger() + " waits for a neighbour to bear out its clocks");
     }
-    return now.stage() == Condition.Stage.SERVING
-        ? Optional.empty()
-        : Optional.of(now.ledger() + " waits to hear from " + String.join(", ", now.unheard()));
+    return now.stage() == Condition.Stage.SERVING ? Optional.empty() : Optional.of(unconfirmed(now));
+  }
+
+  /** What books wait for that no neighbour has found to be behind. */
+  public static String unconfirmed(Condition now) {
+    boolean isClosed =
+        now.links().stream()
+            .anyMatch(link -> link.closed() != null && now.unheard().contains(link.neighbour()));
+    return now.ledger()
+        + " waits to hear from "
+        + String.join(", ", now.unheard())
+        + (isClosed ? ". To go on without a child that is still closed, use 'tidewater excuse'" : "");
   }
 
   private static String awaited(Condition now) throws IOException {

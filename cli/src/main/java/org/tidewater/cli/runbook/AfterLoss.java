@@ -147,7 +147,9 @@ public final class AfterLoss {
     }
     if (!left.unheard().isEmpty()) {
       step.say(
-          "Have these children started or rebuilt: " + String.join(", ", left.unheard()) + ".");
+          "Have these children started or rebuilt: " + String.join(", ", left.unheard()) + ".")
+          .say("If one had left for good, and holds nothing, close it again instead:")
+          .run(lines.at("close", "--child CHILD"));
     }
     if (!left.held().isEmpty()) {
       step.say(

@@ -152,11 +152,14 @@ public final class Outage {
   }
 
   private Step restored(Condition now) {
-    return new Step(
+    Step step = new Step(
             Kind.REBUILD,
             "%s has books from %s, and waits to hear from: %s."
-                .formatted(ledger, now.booksAt(), String.join(", ", now.unheard())))
-        .say(
+                .formatted(ledger, now.booksAt(), String.join(", ", now.unheard())));
+    now.links().stream()
+        .filter(link -> link.closed() != null && now.unheard().contains(link.neighbour()))
+        .forEach(link -> excuse(link, step));
+    return step.say(
             "This waits for its neighbours, and rebuilds it from them if it lacks anything"
                 + funds(now))
         .run(rebuild(now));
@@ -198,11 +201,19 @@ public final class Outage {
         step.say(
             "If %s stays silent, its operator must run next-step too.".formatted(link.neighbour()));
       } else if (now.unheard().contains(link.neighbour())) {
-        step.say("If %s is gone, go on without it:".formatted(link.neighbour()))
-            .run(lines.at("excuse", "--child " + link.neighbour()));
+        excuse(link, step);
       }
     }
     return step;
+  }
+
+  private void excuse(Condition.LinkCondition child, Step step) {
+    String advice =
+        child.closed() == null
+            ? "If %s is gone, go on without it:"
+            : "%s is closed in these books. If you have resumed it since, have it started. If not, go on without it for good:";
+    step.say(advice.formatted(child.neighbour()))
+        .run(lines.at("excuse", "--child " + child.neighbour()));
   }
 
   private String rebuild(Condition now) {

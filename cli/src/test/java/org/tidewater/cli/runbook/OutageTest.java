@@ -89,6 +89,20 @@ class OutageTest {
   }
 
   @Test
+  void restoredBooksNeedNoRebuildToGoOnWithoutAClosedChild() {
+    String closed =
+        Json.MAPPER
+            .writeValueAsString(condition("unconfirmed", "unconfirmed", "covered", "none"))
+            .replace("\"suspended\":false", "\"suspended\":true,\"closed\":true");
+
+    Step step = new Outage(HERE, true).atLeader(Json.MAPPER.readValue(closed, Condition.class), 2);
+
+    assertThat(commands(requireNonNull(step)))
+        .first()
+        .isEqualTo("tidewater excuse --ledger alder --child fund");
+  }
+
+  @Test
   void aLedgerThatServesHasNoOutage() {
     assertThat(
             new Outage(HERE, true).atLeader(condition("serving", "rebuilt", "covered", "none"), 0))

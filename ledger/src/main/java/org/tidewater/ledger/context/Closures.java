@@ -65,6 +65,13 @@ public final class Closures {
     suspensions.put(child, new Closure(true, of(child).revision().next(), true));
   }
 
+  /** It has settled something since, in a span that is lost. It stays suspended. */
+  public void forgetLeaving(LedgerName child) {
+    if (hasLeft(child)) {
+      suspensions.put(child, new Closure(true, of(child).revision().next(), false));
+    }
+  }
+
   /** No books can show what was forbidden or raised in the span that they have lost. */
   public void closeAfterLoss(boolean hasCards) {
     set(null, true);

@@ -76,7 +76,11 @@ public record Dispatch(
       case Command.InEpoch _, Access.Signed _, Access.FromFile _, Approving _, Command.InOrder _ ->
           new Result.Refused(Refusal.FORBIDDEN, Field.NONE);
       case Command.Restrict restrict -> noting(restrict.child(), restrictions.change(restrict));
-      case Command.CloseChild close -> noting(close.child(), restrictions.close(close));
+      case Command.CloseChild close -> {
+        Result result = restrictions.close(close);
+        rebuild.noteClosing(close.child());
+        yield noting(close.child(), result);
+      }
       case Clearing word -> rebuild.clear(word);
       case CorporateAction word ->
           refusals.guard(word, actions.judge(word), () -> actions.apply(word));

@@ -361,6 +361,16 @@ final class Evidence {
     return 2 * rankOf(due) + (due.settlement.isDebit() ? 0 : 1);
   }
 
+  /** Whether a settlement that is yet to be booked, or another's open lock, is this child's. */
+  boolean implicates(Witness child) {
+    int code = HolderCode.of(child.name());
+    return dues.values().stream()
+            .anyMatch(due -> due.stage == Due.Stage.NEW && (due.holder == code || due.other == code))
+        || assertions.values().stream()
+            .flatMap(Set::stream)
+            .anyMatch(one -> one.payer().equals(OptionalInt.of(code)));
+  }
+
   /** Whether anything but its dues is known under this hash. */
   boolean saysMoreOf(HashLock hash) {
     return assertions.containsKey(hash)

@@ -122,6 +122,10 @@ final class LooseEnds {
     restate(List.of(), false);
   }
 
+  void goOnWithoutAChild() {
+    restate(List.of(), false);
+  }
+
   void hearLate(Witness child) {
     passUpWordOf(child);
     tellIfWhole();

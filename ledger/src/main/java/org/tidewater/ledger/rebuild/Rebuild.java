@@ -116,7 +116,7 @@ public final class Rebuild {
     this.recovery = recovery;
     this.suspense = suspense;
     this.workings = workings;
-    this.witnesses = new Witnesses(context.config(), links);
+    this.witnesses = new Witnesses(context.config(), context.closures(), links);
     this.evidence = new Evidence(context, witnesses);
     this.looseEnds =
         new LooseEnds(context, links, book, suspense, workings, witnesses, evidence, renumbering);
@@ -232,6 +232,10 @@ public final class Rebuild {
     if (end == null || !Testimony.isWithinReach(Math.max(end.sent(), end.received()))) {
       return;
     }
+    witnesses
+        .children()
+        .filter(child -> child.isGone() && evidence.implicates(child))
+        .forEach(child -> context.closures().forgetLeaving(child.name()));
     if (!end.rebuilding() && end.received() < witness.link.sent()) {
       witness.request = request.again(witness.link.sent());
       return;
@@ -550,6 +554,24 @@ public final class Rebuild {
     return witness != null && witness.isAbsent();
   }
 
+  /** Whether it is a closed child that has not answered. Its link is shut, and it is owed nothing. */
+  public boolean isGone(LedgerName child) {
+    Witness witness = witnesses.find(child);
+    return witness != null && witness.isGone();
+  }
+
+  /** To close a child that has not answered is to say that it never will. */
+  public void noteClosing(LedgerName child) {
+    if (isGone(child)) {
+      looseEnds.goOnWithoutAChild();
+    }
+  }
+
+  /** Whether a settlement that is held or in suspense here may be this child's. */
+  public boolean mayOwe(LedgerName child) {
+    return doubts.concern(child, _ -> true);
+  }
+
   /** Whether the next page is wanted of it now. */
   public boolean isAsked(LedgerName neighbour) {
     Witness one = witnesses.find(neighbour);
@@ -597,7 +619,7 @@ public final class Rebuild {
   public Map<Alarm, Long> standingAlarms() {
     long open =
         (long) suspense.size()
-            + absent().size()
+            + absent().stream().filter(child -> !isGone(child)).count()
             + looseEnds.searches.waiting()
             + Math.max(evidence.assertions.size(), evidence.undecided.size());
     Map<Alarm, Long> alarms =

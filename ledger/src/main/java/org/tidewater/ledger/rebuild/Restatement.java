@@ -67,7 +67,7 @@ final class Restatement {
     this.renumbering = renumbering;
     this.searches = searches;
     this.inference = inference;
-    this.awaitsSome = witnesses.lacksSome() || evidence.recollection.isAwaited();
+    this.awaitsSome = witnesses.maySayMore() || evidence.recollection.isAwaited();
   }
 
   void run() {
@@ -370,6 +370,7 @@ final class Restatement {
   }
 
   private void place(Due due, Witness child) {
+    context.closures().forgetLeaving(child.name());
     if (due.stage == Due.Stage.SUSPENDED) {
       due.abovePosition = suspense.takeBack(due.settlement, due.scope) ? due.abovePosition : 0;
     } else if (!due.local && due.abovePosition == 0) {
@@ -411,7 +412,7 @@ final class Restatement {
   /** Of one that has been placed: whether nobody may yet speak of it. */
   boolean isDone(Due due) {
     Witness child = witnesses.childWith(due.holder);
-    return child == null ? !awaitsSome || due.holder == HolderCode.OWN : !child.lacksSome();
+    return child == null ? !awaitsSome || due.holder == HolderCode.OWN : !child.maySayMore();
   }
 
   private void forgetWhatIsDone() {

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.rebuild;
 
+import org.tidewater.ledger.context.Closures;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
@@ -22,7 +23,7 @@ import org.tidewater.protocol.wire.ByteWriter;
 /** The neighbours that a rebuild has asked, and how each has answered. */
 final class Witnesses {
   /** One of them. */
-  static final class Witness {
+  final class Witness {
     final Link link;
     final boolean isChild;
     Testimony.Request request;
@@ -49,7 +50,20 @@ final class Witnesses {
       return end == null;
     }
 
+    /**
+     * Whether it is a closed child that says nothing. It is still asked, and the evidence is kept
+     * for it, but nothing waits for its word.
+     */
+    boolean isGone() {
+      return end == null && unsettledEnd == null && assertions == 0 && closures.hasLeft(name());
+    }
+
+    /** Whether it, or one below it, is still waited for. */
     boolean lacksSome() {
+      return maySayMore() && !isGone();
+    }
+
+    boolean maySayMore() {
       return end == null || end.lacksSome();
     }
 
@@ -66,8 +80,9 @@ final class Witnesses {
       return link.state() == Link.State.SHUT || (link.state() == Link.State.CUT && assertions > 0);
     }
 
+    /** A hub goes on unaided, so no operator has said there that a closed child stayed closed. */
     boolean isSure() {
-      return end != null && end.sure();
+      return end != null ? end.sure() : isGone() && !config.role().isHub();
     }
 
     /**
@@ -85,14 +100,16 @@ final class Witnesses {
   }
 
   private final LedgerConfig config;
+  private final Closures closures;
   private final Links links;
   private final Map<LedgerName, Witness> byName = new TreeMap<>();
 
   /** A code that two children share names neither. */
   private final Map<Integer, Optional<Witness>> byCode = new TreeMap<>();
 
-  Witnesses(LedgerConfig config, Links links) {
+  Witnesses(LedgerConfig config, Closures closures, Links links) {
     this.config = config;
+    this.closures = closures;
     this.links = links;
   }
 
@@ -188,6 +205,11 @@ final class Witnesses {
   /** Whether a ledger below, or at a root one in the other tree, may yet show a settlement. */
   boolean lacksSome() {
     return !byName.isEmpty() && (lacksSomeBelow() || otherRootLacksSome());
+  }
+
+  /** The same, or a closed child may yet be started again. */
+  boolean maySayMore() {
+    return lacksSome() || children().anyMatch(Witness::maySayMore);
   }
 
   boolean lacksSomeBelow() {
