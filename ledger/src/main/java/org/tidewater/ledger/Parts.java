@@ -7,7 +7,6 @@ import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
-import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.context.Context;

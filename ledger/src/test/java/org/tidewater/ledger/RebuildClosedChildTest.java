@@ -10,14 +10,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.ledger.view.Balances;
 import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Command;
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.view.Balances;
+import org.tidewater.protocol.value.LedgerName;
 
 /** A child that has left is switched off, and its parent is rebuilt later. */
 class RebuildClosedChildTest extends RebuildFixture {

@@ -54,7 +54,9 @@ public final class RebuildWatch {
       hasAsked = true;
       return Optional.of(now.ledger() + " waits for a neighbour to bear out its clocks");
     }
-    return now.stage() == Condition.Stage.SERVING ? Optional.empty() : Optional.of(unconfirmed(now));
+    return now.stage() == Condition.Stage.SERVING
+        ? Optional.empty()
+        : Optional.of(unconfirmed(now));
   }
 
   /** What books wait for that no neighbour has found to be behind. */
@@ -65,7 +67,9 @@ public final class RebuildWatch {
     return now.ledger()
         + " waits to hear from "
         + String.join(", ", now.unheard())
-        + (isClosed ? ". To go on without a child that is still closed, use 'tidewater excuse'" : "");
+        + (isClosed
+            ? ". To go on without a child that is still closed, use 'tidewater excuse'"
+            : "");
   }
 
   private static String awaited(Condition now) throws IOException {

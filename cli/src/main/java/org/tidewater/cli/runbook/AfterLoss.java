@@ -146,8 +146,7 @@ public final class AfterLoss {
           .run(lines.at("suspense allocate", "--to ACCOUNT", "HASH"));
     }
     if (!left.unheard().isEmpty()) {
-      step.say(
-          "Have these children started or rebuilt: " + String.join(", ", left.unheard()) + ".")
+      step.say("Have these children started or rebuilt: " + String.join(", ", left.unheard()) + ".")
           .say("If one had left for good, and holds nothing, close it again instead:")
           .run(lines.at("close", "--child CHILD"));
     }

@@ -152,7 +152,8 @@ public final class Outage {
   }
 
   private Step restored(Condition now) {
-    Step step = new Step(
+    Step step =
+        new Step(
             Kind.REBUILD,
             "%s has books from %s, and waits to hear from: %s."
                 .formatted(ledger, now.booksAt(), String.join(", ", now.unheard())));

@@ -46,7 +46,10 @@ record Doubts(
   @Nullable Refusal whyUnreadable(@Nullable AccountPath account, Predicate<Asset> assets) {
     if (account != null && account.isOmnibus()) {
       Witness child = witnesses.find(account.child());
-      if (child != null && child.isAbsent() && !child.isGone() && !context.config().role().isHub()) {
+      if (child != null
+          && child.isAbsent()
+          && !child.isGone()
+          && !context.config().role().isHub()) {
         return Refusal.CHILD_UNHEARD;
       }
       return concern(account.child(), assets) ? Refusal.MAY_LACK_A_SETTLEMENT : null;

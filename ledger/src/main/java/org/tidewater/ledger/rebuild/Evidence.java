@@ -365,7 +365,8 @@ final class Evidence {
   boolean implicates(Witness child) {
     int code = HolderCode.of(child.name());
     return dues.values().stream()
-            .anyMatch(due -> due.stage == Due.Stage.NEW && (due.holder == code || due.other == code))
+            .anyMatch(
+                due -> due.stage == Due.Stage.NEW && (due.holder == code || due.other == code))
         || assertions.values().stream()
             .flatMap(Set::stream)
             .anyMatch(one -> one.payer().equals(OptionalInt.of(code)));

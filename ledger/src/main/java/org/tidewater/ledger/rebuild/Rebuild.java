@@ -554,7 +554,9 @@ public final class Rebuild {
     return witness != null && witness.isAbsent();
   }
 
-  /** Whether it is a closed child that has not answered. Its link is shut, and it is owed nothing. */
+  /**
+   * Whether it is a closed child that has not answered. Its link is shut, and it is owed nothing.
+   */
   public boolean isGone(LedgerName child) {
     Witness witness = witnesses.find(child);
     return witness != null && witness.isGone();

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.rebuild;
 
-import org.tidewater.ledger.context.Closures;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
@@ -13,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.config.Role;
+import org.tidewater.ledger.context.Closures;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.seal.HolderCode;
