@@ -262,6 +262,22 @@ class StatementApiTest {
     assertRefused("day=2026-03-02&to=2026-03-02", ErrorCode.INVALID_VALUE, "day");
   }
 
+  @Test
+  void eachHoldingsBalancesAreFirstAndFinalOnItsOwnFirstAndLastPage() throws Exception {
+    instruct("2026-03-01T09:00:00Z", "in", new Order.Issue(new AccountPath("other"), leg(20_000)));
+    instruct("2026-03-02T08:00:00Z", "early", move("other", "fund/a", 1));
+    for (int i = 0; i < 5_100; i++) {
+      instruct("2026-03-02T09:00:00Z", "m" + i, new Order.Issue(new AccountPath("other"), leg(1)));
+    }
+    instruct("2026-03-02T10:00:00Z", "late", move("other", "fund/b", 1));
+
+    String all = get(ApiRig.DESK, "day=2026-03-02&format=semt017").body();
+
+    // Page 1 has fund/a and other, and page 2 fund/b and other.
+    assertThat(String.join(" ", textsOf(all, "<(Frst|Intrmy|Fnl)>")))
+        .isEqualTo("Frst Fnl Frst Intrmy Frst Fnl Intrmy Fnl");
+  }
+
   private static List<String> textsOf(String xml, String pattern) {
     return Pattern.compile(pattern).matcher(xml).results().map(found -> found.group(1)).toList();
   }

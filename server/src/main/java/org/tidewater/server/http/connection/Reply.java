@@ -283,6 +283,11 @@ public final class Reply {
     return released;
   }
 
+  /** Whether anybody takes more of it. One that streams is released once its head has gone. */
+  public boolean isWanted() {
+    return stream() == null ? !released : canBeSent();
+  }
+
   /** Whether its answer is known, or no longer wanted. */
   public boolean isOver() {
     return response != null || released;

@@ -74,8 +74,7 @@ public final class SideJob {
         .loop()
         .execute(() -> {
           try {
-            // A download is released once its head has been sent.
-            if (reply.stream() == null ? reply.isReleased() : !reply.canBeSent()) {
+            if (!reply.isWanted()) {
               throw new ApiException(Refusals.of(Failure.UNAVAILABLE));
             }
 
