@@ -22,12 +22,19 @@ import org.tidewater.files.Problems;
  * The columns that a file should have. It is read with its columns in any order and letter case,
  * separated by commas, semicolons, tabs or bars, with or without a byte-order mark, title rows,
  * empty rows and columns of the user's own.
+ *
+ * @param otherNames for an optional column, finds titles that may be other words for it
  */
 public record CsvTable(
-    List<String> required, List<String> optional) {
+    List<String> required, List<String> optional, Map<String, Pattern> otherNames) {
   public CsvTable {
+    otherNames = Map.copyOf(otherNames);
     required = List.copyOf(required);
     optional = List.copyOf(optional);
+  }
+
+  public CsvTable(List<String> required, List<String> optional) {
+    this(required, optional, Map.of());
   }
 
   public static CsvTable of(String... required) {
@@ -124,7 +131,7 @@ public record CsvTable(
     for (String column : optional) {
       for (String title : own) {
         // To skip it would silently drop what the user meant to say.
-        if (!positions.containsKey(column) && Titles.resembles(title, column)) {
+        if (!positions.containsKey(column) && mayMean(title, column)) {
           throw problem(
               source,
               header.line(),
@@ -134,6 +141,12 @@ public record CsvTable(
       }
     }
     return positions;
+  }
+
+  private boolean mayMean(String title, String column) {
+    Pattern other = otherNames.get(column);
+    return Titles.resembles(title, column)
+        || (other != null && other.matcher(Titles.key(title)).find());
   }
 
   /** An unquoted 1,000 before an empty last column makes a row longer by only an empty cell. */

@@ -38,8 +38,8 @@ final class Wrappers {
       Pattern.compile("([A-Za-z0-9+/]{4})+([A-Za-z0-9+/]{2}[A-Za-z0-9+/=]=)?");
 
   /**
-   * A total that is stated in several places. Elements of one name, such as a manifest's entries,
-   * each give a part. Others, such as a header and a trailer, may repeat it.
+   * A total that is stated in several places. A run of like elements, such as a manifest's entries,
+   * gives it in parts. Others, such as a header and a trailer, may repeat it.
    */
   private record Stated(String name, BigDecimal sum, @Nullable BigDecimal each) {
     Stated and(Stated other) {
@@ -59,7 +59,7 @@ final class Wrappers {
     final boolean inHeader;
     final boolean ignored;
 
-    /** By the name of the element or attribute within it that states them. */
+    /** By the run of elements, or the attribute, within it that states them. */
     final Map<String, Map<Total, Stated>> stated = new TreeMap<>();
 
     boolean hasParts;
@@ -151,7 +151,7 @@ final class Wrappers {
       return;
     }
     outer.hasContent |= left.hasContent;
-    left.totals().forEach((total, stated) -> outer.add(left.name, total, stated));
+    left.totals().forEach((total, stated) -> outer.add(left.name + " " + messages, total, stated));
     boolean isGroup = left.hasContent && (left.hasParts || left.values > 1);
     if (isGroup && !left.inHeader && outer.unread == null) {
       outer.unread = unread(left.name, messages, "is neither a known message nor a header");
