@@ -179,7 +179,8 @@ final class Parts {
             journal.sections(),
             List.of(context.seals().ticketMarks(), suspense.section(), lostWork.section()),
             rebuild.sections(),
-            List.of(reception.pools().section(), parties.feeds().section(), actions.section()))
+            List.of(reception.pools().section(), parties.feeds().section()),
+            actions.sections())
         .flatMap(List::stream)
         .toList();
   }

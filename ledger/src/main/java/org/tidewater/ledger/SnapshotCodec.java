@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.tidewater.ledger.migration.Migrations;
 import org.tidewater.ledger.migration.VersionFour;
+import org.tidewater.ledger.migration.VersionSix;
 import org.tidewater.ledger.section.StoredSections;
 
 /** Puts a ledger's {@link Parts#sections} in a {@link Snapshot}, and takes them out. */
@@ -32,6 +33,7 @@ final class SnapshotCodec {
             : Migrations.open(header.version(), books, parts.context.config());
     stored.restore(parts.sections());
     VersionFour.complete(header.version(), parts.parties.naming(), parts.reception);
+    VersionSix.complete(header.version(), parts.context, parts.actions);
     parts.digest.resumeAt(header.digest());
   }
 }

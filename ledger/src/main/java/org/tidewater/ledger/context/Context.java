@@ -255,10 +255,6 @@ public final class Context {
     return loss;
   }
 
-  public boolean isRaised(Alarm alarm) {
-    return alarms.containsKey(alarm);
-  }
-
   public Map<Alarm, Long> alarms() {
     return new EnumMap<>(alarms);
   }

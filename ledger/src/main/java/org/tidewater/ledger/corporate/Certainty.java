@@ -7,10 +7,7 @@ import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.rebuild.Rebuild;
 import org.tidewater.ledger.view.ActionView.Wait;
-import org.tidewater.ledger.view.Alarm;
-import org.tidewater.ledger.view.Loss;
 import org.tidewater.protocol.value.ActionStage;
-import org.tidewater.protocol.value.LedgerName;
 
 /**
  * Says whether the positions that these books show can be paid by. A payout is worked out from them
@@ -24,21 +21,33 @@ record Certainty(Context context, Book book, Rebuild rebuild, Notices notices, T
     } else if (!addsUp(one)) {
       return Wait.CORRECTION;
     }
-    boolean isDoubted = one.doubt != Distribution.Doubt.NONE || lacksAWitness(one, null);
-    return isDoubted && !one.isConfirmed && (isInstitution() || ownPosition(one) != 0)
-        ? Wait.CONFIRMATION
-        : null;
+    return isUnconfirmed(one) ? Wait.CONFIRMATION : null;
+  }
+
+  /** Whether its positions are fixed, lack the proof that {@link Watch} gives, and may matter. */
+  boolean isUnconfirmed(Distribution one) {
+    if (one.stage() == ActionStage.ANNOUNCED
+        || one.hasEnded()
+        || one.isConfirmed
+        || one.pass != Distribution.Pass.TO_COME) {
+      return false;
+    }
+    return one.doubtsSettlements()
+        || ((one.doubt != Distribution.Doubt.NONE || rebuild.mayLackLegWithAnAbsentChild(null))
+            && (isInstitution() || ownPosition(one) != 0));
   }
 
   /** Why this child must wait, or null. */
   @Nullable Wait ofChild(Distribution one, Link child) {
     long position = one.positions().of(book.omnibusOf(child.neighbour()));
-    if (child.state() != Link.State.OPEN || (position != 0 && !notices.hasTold(child))) {
+    if (position == 0 && rebuild.isGone(child.neighbour())) {
+      return one.doubtsSettlements() ? Wait.CONFIRMATION : null;
+    } else if (!isReached(child, position) && !(one.isConfirmed && mayBePaidUnheard(child))) {
       return Wait.CHILD;
     } else if (rebuild.mayLackLegOf(child.neighbour(), one.terms().security())) {
       return Wait.SUSPENSE;
-    } else if (!one.isConfirmed
-        && (one.doubt == Distribution.Doubt.SETTLEMENTS || lacksAWitness(one, child.neighbour()))) {
+    } else if (one.doubtsSettlements()
+        || (!one.isConfirmed && rebuild.mayLackLegWithAnAbsentChild(child.neighbour()))) {
       return Wait.CONFIRMATION;
     } else if (position < 0 || one.terms().proceedsOf(position) > till.left(one)) {
       return Wait.CORRECTION;
@@ -47,16 +56,29 @@ record Certainty(Context context, Book book, Rebuild rebuild, Notices notices, T
     return isInstitution() && one.pass == Distribution.Pass.TO_COME ? ofAccounts(one) : null;
   }
 
+  private boolean isReached(Link child, long position) {
+    return child.state() == Link.State.OPEN && (position == 0 || notices.hasTold(child));
+  }
+
+  /**
+   * A custodian's parent has witnessed all that its child settled. If that child returns, it is
+   * sent every PROCEEDS as its link opens.
+   */
+  private boolean mayBePaidUnheard(Link child) {
+    return context.config().role().isHub() && rebuild.isAbsent(child.neighbour());
+  }
+
+  /** Whether a confirmation would let it credit a child that a rebuild has gone on without. */
+  boolean awaitsUnheardChild(Distribution one) {
+    return notices.children().stream()
+        .anyMatch(child -> mayBePaidUnheard(child) && !one.hasPaid(child.neighbour()));
+  }
+
   private boolean addsUp(Distribution one) {
     return !one.positions().hasNegative()
         && (context.config().role().isRoot()
             ? one.terms().proceedsOf(one.positions().sum()) >= one.paid
             : one.positions().sum() == one.toldPosition);
-  }
-
-  private boolean lacksAWitness(Distribution one, @Nullable LedgerName child) {
-    return one.terms().recordMillis() <= rebuild.lostUntilMillis()
-        && rebuild.mayLackLegWithAnAbsentChild(child);
   }
 
   long ownPosition(Distribution one) {
@@ -69,21 +91,5 @@ record Certainty(Context context, Book book, Rebuild rebuild, Notices notices, T
 
   private boolean isInstitution() {
     return context.config().role() == Role.INSTITUTION;
-  }
-
-  /**
-   * Moves from before the record time may be lost if the lost span began before it, and the desks
-   * had not entered them again by then.
-   */
-  void reviewLoss(Distribution one) {
-    Loss loss = context.loss();
-    long recordMillis = one.terms().recordMillis();
-    boolean isUnmended = context.isRaised(Alarm.REBUILT) || context.isRaised(Alarm.RESTORED);
-    if (loss.epoch() != 0
-        && one.stage() != ActionStage.ANNOUNCED
-        && loss.fromMillis() <= recordMillis
-        && (recordMillis <= loss.untilMillis() || isUnmended)) {
-      one.doubt(Distribution.Doubt.MOVES);
-    }
   }
 }

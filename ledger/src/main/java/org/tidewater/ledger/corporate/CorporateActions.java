@@ -50,6 +50,8 @@ public final class CorporateActions implements RecordDates {
 
   private final Context context;
   private final Book book;
+  private final Watch watch;
+  private final Retention retention;
   private final Register register;
   private final Notices notices;
   private final Depository depository;
@@ -82,7 +84,9 @@ public final class CorporateActions implements RecordDates {
       OwnInstructions instructions) {
     this.context = context;
     this.book = book;
-    register = new Register(context, book);
+    watch = new Watch(context);
+    retention = new Retention(context);
+    register = new Register(context, book, watch, retention);
     notices = new Notices(context, links, register, children);
     depository = new Depository(context, book, register, notices);
     till = new Till(context, book);
@@ -95,7 +99,7 @@ public final class CorporateActions implements RecordDates {
     fundPayments =
         new FundPayments(context, book, rebuild, register, notices, till, collector, sales);
     claims = new MarketClaims(context, register, instructions);
-    corrections = new Corrections(book, register, payout);
+    corrections = new Corrections(book, register, payout, certainty);
     reader = new ActionReader(context, book, register, notices, depository, payout, till);
     rebuild.suspense().whenOneComes(this::noteInSuspense);
   }
@@ -162,16 +166,10 @@ public final class CorporateActions implements RecordDates {
 
   private void take(Message.Notice notice, boolean tells) {
     till.open();
-    Distribution known = register.find(notice.terms().id());
-    boolean wasRecorded =
-        known != null && !known.hasEnded() && known.stage() != ActionStage.ANNOUNCED;
     Distribution one = notices.take(notice, tells);
     if (one != null) {
       if (context.config().role().isRoot()) {
         depository.took(one);
-      }
-      if (!wasRecorded && !one.hasEnded()) {
-        certainty.reviewLoss(one);
       }
       wake();
     }
@@ -262,11 +260,21 @@ public final class CorporateActions implements RecordDates {
 
   /** The books have gone back, and are about to serve. */
   public void noteLoss() {
+    watch.noteLoss(register.open());
     for (Distribution one : register.open()) {
-      certainty.reviewLoss(one);
       one.isRedone |= context.loss().isRebuilt() && one.stage() == ActionStage.DUE;
       wake();
     }
+  }
+
+  /** The operator has taken the last step after a loss. */
+  public void noteDesksTold() {
+    watch.noteDesksTold();
+  }
+
+  /** The books are those of 0.6.0 or earlier, and have just been opened. */
+  public void takeOver(boolean areDesksTold) {
+    watch.takeOver(register.all().values(), areDesksTold);
   }
 
   private void noteInSuspense(HashLock hash) {
@@ -279,7 +287,7 @@ public final class CorporateActions implements RecordDates {
   /** Follows every posting, in the command that makes it. */
   public void posted(Account account, Asset asset, long amount, long balance, Cause cause) {
     if (asset.tree() == Tree.SECURITIES && !Vouchers.isOne(asset)) {
-      register.noteTimeOf(cause);
+      watch.noteTimeOf(cause);
       Collection<Distribution> its = register.on(asset);
       if (its != null) {
         follow(its, account, amount, balance, cause);
@@ -339,11 +347,11 @@ public final class CorporateActions implements RecordDates {
         .reduce(0, Collector::sum);
   }
 
-  /** Whether this child has a position in an action that has yet to pay it, or is to pay one. */
+  /** Whether this child may have a position in an action that has yet to pay it, or is to pay one. */
   public boolean owes(LedgerName child) {
     Account omnibus = book.omnibusOf(child);
     return register.open().stream()
-            .anyMatch(one -> !one.hasPaid(child) && one.positions().of(omnibus) != 0)
+            .anyMatch(one -> !one.hasPaid(child) && (one.positions().of(omnibus) != 0 || one.doubtsSettlements()))
         || (context.config().role() == Role.DEPOSITORY && depository.countsOn(child));
   }
 
@@ -478,12 +486,12 @@ public final class CorporateActions implements RecordDates {
     return register.heapBytes() + notices.heapBytes();
   }
 
-  /** It follows the book and the suspense. */
-  public Section section() {
-    return new Section(
+  /** They follow the book and the suspense. */
+  public List<Section> sections() {
+    return List.of(new Section(
         "corporate-actions",
         () -> Frozen.inOrder(register.freeze(), Frozen.copyOf(this::write)),
-        this::restore);
+        this::restore), watch.section(), retention.section());
   }
 
   private void write(ByteWriter out) {

@@ -12,7 +12,7 @@ import org.tidewater.ledger.view.ActionView.Wait;
 import org.tidewater.protocol.value.ActionStage;
 
 /** An operator's word on positions that the books cannot be sure of. */
-record Corrections(Book book, Register register, Payout payout) {
+record Corrections(Book book, Register register, Payout payout, Certainty certainty) {
   /** Null if it would change something. */
   @Nullable Result judge(Distribution one, CorporateAction.Correct request) {
     AccountPath account = request.account();
@@ -38,7 +38,7 @@ record Corrections(Book book, Register register, Payout payout) {
     if (one.isConfirmed) {
       return Result.DONE;
     }
-    return isHeld(one)
+    return isHeld(one) || (!one.hasEnded() && payout.hasProceeds(one) && certainty.awaitsUnheardChild(one))
         ? whyOvertaken(one, request.revision())
         : new Result.Refused(Refusal.PAYOUT_NOT_HELD, Field.ACTION);
   }
@@ -50,6 +50,7 @@ record Corrections(Book book, Register register, Payout payout) {
     }
     Wait wait = payout.hasProceeds(one) ? payout.whyWaiting(one) : null;
     return (one.doubt != Distribution.Doubt.NONE && !one.isConfirmed)
+        || certainty.isUnconfirmed(one)
         || one.positions().hasNegative()
         || wait == Wait.CONFIRMATION
         || wait == Wait.CORRECTION;

@@ -57,6 +57,8 @@ final class Depository {
               && payer.neighbour().equals(request.payingLedger())
           ? Result.DONE
           : new Result.Refused(Refusal.ACTION_CONFLICT, Field.ACTION);
+    } else if (register.wasUsed(terms.id())) {
+      return new Result.Refused(Refusal.ACTION_CONFLICT, Field.ACTION);
     }
     Instrument listed = context.rulebook().instruments().find(terms.security());
     if (listed != null && !listed.asset().equals(terms.security())) {

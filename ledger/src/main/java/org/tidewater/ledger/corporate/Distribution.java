@@ -139,6 +139,11 @@ final class Distribution {
     return fundsOwed.contains(fund) && terms().proceedsOf(children.getOrDefault(fund, 0L)) == units;
   }
 
+  /** Whether even a child's position may be wrong. */
+  boolean doubtsSettlements() {
+    return doubt == Doubt.SETTLEMENTS && !isConfirmed;
+  }
+
   /** A confirmation from before it no longer counts. */
   void doubt(Doubt more) {
     if (more != Doubt.NONE && pass == Pass.TO_COME) {

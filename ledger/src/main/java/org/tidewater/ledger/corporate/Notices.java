@@ -95,7 +95,7 @@ final class Notices {
     return one;
   }
 
-  /** A depository that has lost an announcement may give its id to another. */
+  /** A depository may give an id again if it has lost that action, or runs 0.6.0. */
   private boolean isNews(Message.Notice notice, Distribution known) {
     boolean isPaidByAnother =
         known.stage() == ActionStage.DUE
@@ -104,7 +104,9 @@ final class Notices {
     if (known.terms().equals(notice.terms()) && !isPaidByAnother) {
       return notice.stage().isAfter(known.stage());
     }
-    boolean givesWay = known.stage() != ActionStage.DUE && parent() != null;
+    boolean isLongPaid =
+        known.positions == null && notice.terms().recordMillis() > known.terms().recordMillis();
+    boolean givesWay = (known.stage() != ActionStage.DUE || isLongPaid) && parent() != null;
     if (!givesWay && (notice.stage() == ActionStage.DUE || parent() != null)) {
       register.dispute(known.voucher(), notice.voucher());
     }

@@ -24,7 +24,6 @@ import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionStage;
 import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Asset;
-import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.wire.ByteReader;
 
 /**
@@ -34,12 +33,13 @@ final class Register {
   /** At the depository. Others may keep theirs longer. */
   static final int LIMIT = 10_000;
 
-  private static final long POSITIONS_KEPT_MILLIS = 31 * SettlementDate.DAY_MILLIS;
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
   private static final int FILTER_BITS = 16;
 
   private final Context context;
   private final Book book;
+  private final Watch watch;
+  private final Retention retention;
   private final NavigableMap<ActionId, Distribution> all = new TreeMap<>();
 
   // These four follow from the rest.
@@ -51,12 +51,6 @@ final class Register {
 
   private long heapBytes;
 
-  /** The latest cut-off of a settlement of any security here. */
-  private long latestCutoffMillis;
-
-  /** The time of the latest move, issue or redemption of any security. */
-  private long latestMoveMillis;
-
   /** An action that is unknown, with a record time no later, has been paid and forgotten. */
   private long forgottenMillis;
 
@@ -65,9 +59,11 @@ final class Register {
 
   private long tidyMillis = Timers.NEVER;
 
-  Register(Context context, Book book) {
+  Register(Context context, Book book, Watch watch, Retention retention) {
     this.context = context;
     this.book = book;
+    this.watch = watch;
+    this.retention = retention;
   }
 
   @Nullable Distribution find(ActionId id) {
@@ -83,6 +79,11 @@ final class Register {
     return List.copyOf(open.values());
   }
 
+  /** At the depository: whether an action that it has forgotten had this id. */
+  boolean wasUsed(ActionId id) {
+    return retention.wasUsed(id);
+  }
+
   boolean wasForgotten(ActionTerms terms) {
     return terms.recordMillis() <= forgottenMillis;
   }
@@ -95,13 +96,7 @@ final class Register {
     }
     Distribution one = new Distribution(notice);
     one.positions = new Positions(book, one.terms().security(), context.salt());
-    long recordMillis = one.terms().recordMillis();
-    // An earlier release did not note these times.
-    if (Math.max(latestCutoffMillis, context.upgradedMillis()) > recordMillis) {
-      one.doubt(Distribution.Doubt.SETTLEMENTS);
-    } else if (latestMoveMillis >= recordMillis) {
-      one.doubt(Distribution.Doubt.MOVES);
-    }
+    one.doubt(watch.doubtOf(one.terms().recordMillis()));
     add(one);
     return one;
   }
@@ -122,12 +117,16 @@ final class Register {
     dropPositions(one);
     all.remove(one.id());
     open.remove(one.id());
+    retention.remove(one.id());
     heapBytes -= one.ownBytes();
   }
 
   private void dropPositions(Distribution one) {
     heapBytes -= one.growingBytes();
     if (one.positions != null) {
+      if (one.stage() == ActionStage.DUE && one.toldPosition == Distribution.UNTOLD) {
+        one.toldPosition = one.positions.sum();
+      }
       followed.computeIfPresent(
           one.terms().security(),
           (_, its) -> its.remove(one.id()) != null && its.isEmpty() ? null : its);
@@ -150,7 +149,8 @@ final class Register {
     }
     one.endedMillis = Math.max(1, context.nowMillis());
     open.remove(one.id());
-    tidyMillis = Math.min(tidyMillis, context.nowMillis() + POSITIONS_KEPT_MILLIS);
+    var _ = retention.ageMillis(one); // It counts from now.
+    tidyMillis = Math.min(tidyMillis, retention.nextStepMillis());
   }
 
   /**
@@ -162,8 +162,8 @@ final class Register {
       return;
     }
     for (Distribution one : List.copyOf(all.values())) {
-      long ageMillis = nowMillis - Math.max(one.endedMillis, one.terms().recordMillis());
-      if (one.hasEnded() && ageMillis >= POSITIONS_KEPT_MILLIS) {
+      long ageMillis = one.hasEnded() ? retention.ageMillis(one) : 0;
+      if (ageMillis >= Retention.POSITIONS_KEPT_MILLIS) {
         dropPositions(one);
         if (ageMillis >= context.limits().postingsMillis()
             && !context.closures().keepsAllPostings()) {
@@ -174,7 +174,7 @@ final class Register {
     }
     filter = null;
     followed.keySet().forEach(this::mark);
-    tidyMillis = all.size() > open.size() ? nowMillis + SettlementDate.DAY_MILLIS : Timers.NEVER;
+    tidyMillis = all.size() > open.size() ? retention.nextStepMillis() : Timers.NEVER;
   }
 
   long nextTimerMillis() {
@@ -219,15 +219,6 @@ final class Register {
     return true;
   }
 
-  void noteTimeOf(Cause cause) {
-    Receipt receipt = cause.receipt();
-    if (receipt != null) {
-      latestCutoffMillis = Math.max(latestCutoffMillis, receipt.cutoff().epochMillis());
-    } else {
-      latestMoveMillis = context.nowMillis();
-    }
-  }
-
   /**
    * A settlement goes by its cut-off, which is the same at every ledger, and a move by the clock.
    */
@@ -256,14 +247,15 @@ final class Register {
   }
 
   long heapBytes() {
-    return heapBytes;
+    return heapBytes + retention.heapBytes();
   }
 
   Frozen freeze() {
     Frozen times =
-        Frozen.copyOf(out ->
-            out.writeLongs(latestCutoffMillis, latestMoveMillis, forgottenMillis, tidyMillis)
-                .writeList(disputed, Asset::write));
+        Frozen.copyOf(out -> {
+          watch.write(out);
+          out.writeLongs(forgottenMillis, tidyMillis).writeList(disputed, Asset::write);
+        });
     Accounts names = all.isEmpty() ? null : book.frozenAccounts();
     List<Frozen> each =
         all.values().stream().map(one -> one.freeze(requireNonNull(names))).toList();
@@ -271,8 +263,7 @@ final class Register {
   }
 
   void restore(ByteReader in) {
-    latestCutoffMillis = in.readLong();
-    latestMoveMillis = in.readLong();
+    watch.restore(in);
     forgottenMillis = in.readLong();
     tidyMillis = in.readLong();
     disputed.addAll(in.readList(Asset::read));

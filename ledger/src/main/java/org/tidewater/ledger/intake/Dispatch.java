@@ -88,8 +88,16 @@ public record Dispatch(
       case Command.Publish change -> publisher.publish(change);
       case Command.MemoryShare share -> context.memory().takeShare(share);
       case Command.RequireTotals rule -> context.requireTotals(rule.required(), rule.revision());
-      case Command.ClearAlarms clear -> context.clearAlarms(clear.revision());
+      case Command.ClearAlarms clear -> clearAlarms(clear);
     };
+  }
+
+  private Result clearAlarms(Command.ClearAlarms clear) {
+    Result result = context.clearAlarms(clear.revision());
+    if (result instanceof Result.Done) {
+      actions.noteDesksTold();
+    }
+    return result;
   }
 
   public boolean isSoAlready(Command.Request request) {
