@@ -5,7 +5,6 @@ import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CorporateAction;
@@ -15,6 +14,8 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.context.Closures;
+import org.tidewater.ledger.view.ActionView;
+import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.LedgerName;
 
@@ -129,7 +130,6 @@ class CloseChildTest extends ActionFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "gone-child-holds-its-dividend", withExceptions = AssertionError.class)
   void evenIfThatBackupIsFromBeforeItsLastDividend() {
     fundAgent(1_000);
     announce();
@@ -141,8 +141,29 @@ class CloseChildTest extends ActionFixture {
 
     rebuild("cust1", "alpha");
     net.pass(60_000);
+    assertThat(close("cust1")).isNotEqualTo(Result.DONE);
 
+    assertThat(net.apply("cust1", new CorporateAction.Confirm(ID, Revision.ANY)))
+        .isEqualTo(Result.DONE);
+    net.pass(2_000);
     assertThat(close("cust1")).isEqualTo(Result.DONE);
+    assertThat(net.ledgers.get("cust1").rebuild().suspense().size()).isZero();
+  }
+
+  @Test
+  void norDoesItHoldUpAPaymentAfterARebuild() {
+    moveOut();
+    close("cust1");
+    backUp();
+    net.fund("gamma", SHARE, 10);
+    rebuild("cust1", "alpha");
+    net.apply("cust1", new Command.Restrict(null, false, Revision.ANY, true));
+    fundAgent(1_000);
+    announce();
+    payAndWait();
+
+    assertThat(view("cust1").status()).isEqualTo(ActionView.Status.PAID);
+    assertThat(net.health("cust1").alarms()).doesNotContainKey(Alarm.PAYOUT_HELD);
   }
 
   @Test

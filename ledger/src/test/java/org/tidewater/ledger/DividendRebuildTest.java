@@ -366,6 +366,27 @@ class DividendRebuildTest extends ActionFixture {
   }
 
   @Test
+  void aChildThatWasCreditedInItsAbsenceIsPaidOnceWhenItReturns() {
+    announce();
+    passRecordTime();
+    backUp();
+    net.hold(hop -> hop.to().equals("alpha"));
+    payAndWait();
+    rebuild("cust1", "alpha");
+    resume("cust1");
+    net.pass(5_000);
+    net.apply("cust1", new CorporateAction.Confirm(ID, Revision.ANY));
+    net.pass(1_000);
+    assertThat(omnibus("cust1", "alpha", voucher())).isEqualTo(370);
+
+    hear("cust1", "alpha");
+    net.apply("cust1", new Command.Restrict(new LedgerName("alpha"), false, Revision.ANY));
+    net.pass(15_000);
+    assertThat(dividends()).containsEntry("alpha main", 277L);
+    assertAllPaid();
+  }
+
+  @Test
   void restoredBooksPayTheirAccountsAgainAndOnlyOnce() {
     net.fund("beta", SHARE, 10);
     net.hold(hop ->

@@ -9,7 +9,6 @@ import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.view.ActionView;
@@ -32,6 +31,7 @@ public final class ActionReader {
   private final Depository depository;
   private final Payout payout;
   private final Till till;
+  private final Certainty certainty;
 
   ActionReader(
       Context context,
@@ -40,7 +40,8 @@ public final class ActionReader {
       Notices notices,
       Depository depository,
       Payout payout,
-      Till till) {
+      Till till,
+      Certainty certainty) {
     this.context = context;
     this.book = book;
     this.register = register;
@@ -48,6 +49,7 @@ public final class ActionReader {
     this.depository = depository;
     this.payout = payout;
     this.till = till;
+    this.certainty = certainty;
   }
 
   /** Up to {@code limit} actions in order of id, past {@code after}. */
@@ -82,6 +84,7 @@ public final class ActionReader {
     return new ActionView(
         one.terms(),
         statusOf(one, one.hasEnded()),
+        certainty.isUnconfirmed(one),
         position,
         one.hasEnded() ? one.paid : one.terms().proceedsOf(position),
         one.paid,
@@ -111,8 +114,7 @@ public final class ActionReader {
     } else if (context.config().role().isRoot() && !one.isApproved) {
       return Wait.APPROVAL;
     }
-    boolean isDoubted = one.doubt != Distribution.Doubt.NONE && !one.isConfirmed;
-    return isDoubted && context.config().role() == Role.INSTITUTION && one.positions().sum() != 0
+    return certainty.isUnconfirmed(one) && one.positions().sum() != 0
         ? Wait.CONFIRMATION
         : Wait.PROCEEDS;
   }

@@ -100,7 +100,7 @@ public final class CorporateActions implements RecordDates {
         new FundPayments(context, book, rebuild, register, notices, till, collector, sales);
     claims = new MarketClaims(context, register, instructions);
     corrections = new Corrections(book, register, payout, certainty);
-    reader = new ActionReader(context, book, register, notices, depository, payout, till);
+    reader = new ActionReader(context, book, register, notices, depository, payout, till, certainty);
     rebuild.suspense().whenOneComes(this::noteInSuspense);
   }
 

@@ -14,6 +14,7 @@ import org.tidewater.protocol.value.LedgerName;
  * A corporate action as one ledger has it. All from {@code position} on is the whole ledger's, and
  * is not for a desk.
  *
+ * @param isUnconfirmed whether the positions may be wrong, until an operator confirms them
  * @param position the sum of the positions. Before the record time it is what is held now
  * @param proceeds what that earns, in minor units. At the depository it is the total to pay
  * @param paid how much of that has gone to accounts, children and fractions
@@ -24,6 +25,7 @@ import org.tidewater.protocol.value.LedgerName;
 public record ActionView(
     ActionTerms terms,
     ActionView.Status status,
+    boolean isUnconfirmed,
     long position,
     long proceeds,
     long paid,
