@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CorporateAction;
+import org.tidewater.ledger.command.Protecting;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
@@ -89,6 +90,7 @@ class DividendProofTest extends ActionFixture {
   void norALaterOneIfNoDeskCouldHaveEnteredItsMovesYet() {
     move("alpha", MAIN, OTHER, SHARE, 100);
     rebuild("alpha");
+    net.apply("alpha", new Protecting.Closed());
     goOn("alpha");
     resume();
     announce();

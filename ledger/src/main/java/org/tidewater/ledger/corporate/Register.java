@@ -254,7 +254,7 @@ final class Register {
     Frozen times =
         Frozen.copyOf(out -> {
           watch.write(out);
-          out.writeLongs(forgottenMillis, tidyMillis).writeList(disputed, Asset::write);
+          out.writeLong(forgottenMillis).writeLong(tidyMillis).writeList(disputed, Asset::write);
         });
     Accounts names = all.isEmpty() ? null : book.frozenAccounts();
     List<Frozen> each =

@@ -93,7 +93,7 @@ final class Watch {
   }
 
   void write(ByteWriter out) {
-    out.writeLongs(latestCutoffMillis, latestMoveMillis);
+    out.writeLong(latestCutoffMillis).writeLong(latestMoveMillis);
   }
 
   void restore(ByteReader in) {
