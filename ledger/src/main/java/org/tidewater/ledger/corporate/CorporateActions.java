@@ -100,7 +100,8 @@ public final class CorporateActions implements RecordDates {
         new FundPayments(context, book, rebuild, register, notices, till, collector, sales);
     claims = new MarketClaims(context, register, instructions);
     corrections = new Corrections(book, register, payout, certainty);
-    reader = new ActionReader(context, book, register, notices, depository, payout, till, certainty);
+    reader =
+        new ActionReader(context, book, register, notices, depository, payout, till, certainty);
     rebuild.suspense().whenOneComes(this::noteInSuspense);
   }
 
@@ -347,11 +348,15 @@ public final class CorporateActions implements RecordDates {
         .reduce(0, Collector::sum);
   }
 
-  /** Whether this child may have a position in an action that has yet to pay it, or is to pay one. */
+  /**
+   * Whether this child may have a position in an action that has yet to pay it, or is to pay one.
+   */
   public boolean owes(LedgerName child) {
     Account omnibus = book.omnibusOf(child);
     return register.open().stream()
-            .anyMatch(one -> !one.hasPaid(child) && (one.positions().of(omnibus) != 0 || one.doubtsSettlements()))
+            .anyMatch(one ->
+                !one.hasPaid(child)
+                    && (one.positions().of(omnibus) != 0 || one.doubtsSettlements()))
         || (context.config().role() == Role.DEPOSITORY && depository.countsOn(child));
   }
 
@@ -488,10 +493,13 @@ public final class CorporateActions implements RecordDates {
 
   /** They follow the book and the suspense. */
   public List<Section> sections() {
-    return List.of(new Section(
-        "corporate-actions",
-        () -> Frozen.inOrder(register.freeze(), Frozen.copyOf(this::write)),
-        this::restore), watch.section(), retention.section());
+    return List.of(
+        new Section(
+            "corporate-actions",
+            () -> Frozen.inOrder(register.freeze(), Frozen.copyOf(this::write)),
+            this::restore),
+        watch.section(),
+        retention.section());
   }
 
   private void write(ByteWriter out) {

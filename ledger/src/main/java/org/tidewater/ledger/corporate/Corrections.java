@@ -38,7 +38,8 @@ record Corrections(Book book, Register register, Payout payout, Certainty certai
     if (one.isConfirmed) {
       return Result.DONE;
     }
-    return isHeld(one) || (!one.hasEnded() && payout.hasProceeds(one) && certainty.awaitsUnheardChild(one))
+    return isHeld(one)
+            || (!one.hasEnded() && payout.hasProceeds(one) && certainty.awaitsUnheardChild(one))
         ? whyOvertaken(one, request.revision())
         : new Result.Refused(Refusal.PAYOUT_NOT_HELD, Field.ACTION);
   }
