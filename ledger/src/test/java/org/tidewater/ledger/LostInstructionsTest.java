@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.command.Field;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -341,6 +342,7 @@ class LostInstructionsTest extends LostSpanFixture {
           .isEqualTo(refused(Refusal.UNKNOWN_PROPOSAL));
     }
     assertThat(List.of(statusOf(move), statusOf(payment))).containsOnly(Status.LOST);
+    assertThat(send(move)).isEqualTo(new Result.Refused(Refusal.APPROVAL_LOST, Field.REFERENCE));
     assertThat(lostList()).containsExactlyInAnyOrder("move", "payment");
     assertThat(net.balance("beta", EURO)).isEqualTo(1_000);
   }

@@ -1,5 +1,8 @@
 package org.tidewater.cli.client;
 
+import java.util.List;
+import org.tidewater.api.json.BalancePage;
+import static java.util.stream.Collectors.toMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -12,9 +15,6 @@ import org.tidewater.files.iso.Aliases;
 
 /** Gives the account of an alias. It lists a ledger's accounts only once it is asked. */
 final class AliasBook implements UnaryOperator<String> {
-  /** Asks no parent, since no settlement opens an account. */
-  static final BalanceRequest EVERY_ACCOUNT = BalanceRequest.TOTALS.withLevels(5).asItStands();
-
   private final LedgerClient client;
   private @Nullable Map<String, String> accounts;
 
@@ -25,7 +25,8 @@ final class AliasBook implements UnaryOperator<String> {
   @Override
   public String apply(String alias) {
     if (accounts == null) {
-      accounts = list();
+      accounts =
+ accountsOf(client, null).stream().map(BalancePage.Account::account).collect(toMap(Aliases::of, path -> path));
     }
     String account = accounts.get(alias);
     if (account == null) {
@@ -34,15 +35,13 @@ final class AliasBook implements UnaryOperator<String> {
     return account;
   }
 
-  private Map<String, String> list() {
-    Map<String, String> all = new HashMap<>();
+  /** As they stand, so that no parent is asked. */
+  static List<BalancePage.Account> accountsOf(LedgerClient client, @Nullable String asset) {
     try {
-      for (var one : client.snapshots().balances(EVERY_ACCOUNT).accounts()) {
-        all.put(Aliases.of(one.account()), one.account());
-      }
+      BalanceRequest every = BalanceRequest.TOTALS.withLevels(5).withAsset(asset).asItStands();
+      return client.snapshots().balances(every).accounts();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return all;
   }
 }

@@ -1,5 +1,6 @@
 package org.tidewater.cli.client;
 
+import org.tidewater.api.json.ErrorCode;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -62,6 +63,9 @@ public final class DocumentText {
   }
 
   static String verdict(ApiError error) {
+    if (error.code() == ErrorCode.AWAITING_APPROVAL) {
+      return "waits";
+    }
     return error.isInDoubt() ? "in doubt" : error.retry() ? "not taken, send again" : "refused";
   }
 

@@ -1,5 +1,7 @@
 package org.tidewater.cli.client;
 
+import java.util.LinkedHashMap;
+import org.tidewater.api.json.InstructionStatus;
 import java.util.ArrayList;
 import java.util.Set;
 import java.util.UUID;
@@ -47,6 +49,12 @@ import picocli.CommandLine.Parameters;
       "Running it again is safe, and does only what is not yet done."
     })
 public final class LoadCommand extends LedgerCommand {
+  /** The ledger gives these for good. */
+  private static final Set<ErrorCode> SPENT =
+      Set.of(ErrorCode.NOT_APPROVED, ErrorCode.INSUFFICIENT_BALANCE, ErrorCode.REFERENCE_CONFLICT);
+
+  private static final int MOST_TRIES = 99;
+
   enum Kind {
     ACCOUNTS,
     POSITIONS,
@@ -130,68 +138,71 @@ public final class LoadCommand extends LedgerCommand {
             .filter(one -> !one.account().equals(source))
             .toList();
     if (source != null) {
-      requireFunds(client, source, held);
+      String lack = lacks(client, source, held);
+      if (lack != null) {
+        throw new IOException("nothing was loaded: " + lack);
+      }
     }
     send(all.stream().map(SupplyRequest::account).distinct().toList(), one -> one, client::open);
     if (failed > 0) {
       note("no position was booked, since not every account is open");
-    } else if (source == null) {
-      send(held, one -> one.account() + " " + one.asset(), client::issue);
     } else {
-      send(
-          held.stream().map(one -> moveOf(one, source)).toList(),
-          one -> one.to() + " " + one.asset(),
-          moves -> tryAgain(client, moves, client.move(moves).join()));
+      send(held, one -> one.account() + " " + one.asset(), _ -> bookEach(client, held));
     }
   }
 
-  private static MoveRequest moveOf(SupplyRequest one, String source) {
-    return new MoveRequest(one.reference(), source, one.account(), one.asset(), one.amount(), true);
-  }
-
   /**
-   * An earlier run's refusal stands under a position's own reference for good. Any other is safe,
-   * since the ledger books an opening position once.
+   * A position that has ended unbooked has used up its reference, so it goes on to the next. That
+   * is safe, since the ledger books an opening position once.
    */
-  private CompletableFuture<List<ItemResult<Receipt>>> tryAgain(
-      LedgerClient client, List<MoveRequest> moves, List<ItemResult<Receipt>> results) {
-    List<Integer> places =
-        IntStream.range(0, moves.size())
-            .filter(place -> mayPassAnew(client, moves.get(place), results.get(place).error()))
-            .boxed()
-            .toList();
-    List<MoveRequest> again =
-        places.stream()
-            .map(moves::get)
-            .map(one ->
-                new MoveRequest(
-                    prefix() + " " + UUID.randomUUID(), one.from(), one.to(), one.asset(), one.amount(), true))
-            .toList();
-    return client
-        .move(again)
-        .thenApply(answers -> {
-          List<ItemResult<Receipt>> all = new ArrayList<>(results);
-          IntStream.range(0, places.size()).forEach(at -> all.set(places.get(at), answers.get(at)));
-          return all;
-        });
+  private CompletableFuture<List<ItemResult<Receipt>>> bookEach(
+      LedgerClient client, List<SupplyRequest> held) {
+    Map<SupplyRequest, ItemResult<Receipt>> results = new LinkedHashMap<>();
+    List<SupplyRequest> left = held;
+    for (int round = 1; !left.isEmpty() && round <= MOST_TRIES; round++) {
+      String suffix = round == 1 ? "" : " " + round;
+      List<SupplyRequest> sent =
+          left.stream()
+              .map(one ->
+                  new SupplyRequest(one.reference() + suffix, one.account(), one.asset(), one.amount(), true))
+              .toList();
+      List<ItemResult<Receipt>> answers = submit(client, sent).join();
+      List<SupplyRequest> spent = new ArrayList<>();
+      for (int at = 0; at < left.size(); at++) {
+        SupplyRequest one = left.get(at);
+        results.put(one, answers.get(at));
+        if (one.reference().equals(SetupFiles.referenceOf(prefix(), one.account(), one.asset()))
+            && isSpent(client, sent.get(at).reference(), answers.get(at).error())) {
+          spent.add(one);
+        }
+      }
+      left = from == null || spent.isEmpty() || lacks(client, from, spent) == null ? spent : List.of();
+    }
+    return CompletableFuture.completedFuture(List.copyOf(results.values()));
   }
 
-  private boolean mayPassAnew(LedgerClient client, MoveRequest move, @Nullable ApiError error) {
-    return error != null
-        && (error.code() == ErrorCode.INSUFFICIENT_BALANCE || error.code() == ErrorCode.REFERENCE_CONFLICT)
-        && move.reference().equals(SetupFiles.referenceOf(prefix(), move.to(), move.asset()))
- && !isKnown(client, move.reference());
+  private CompletableFuture<List<ItemResult<Receipt>>> submit(
+      LedgerClient client, List<SupplyRequest> positions) {
+    String source = from;
+    return source == null
+        ? client.issue(positions)
+        : client.move(
+            positions.stream()
+                .map(one ->
+                    new MoveRequest(one.reference(), source, one.account(), one.asset(), one.amount(), true))
+                .toList());
   }
 
-  /** So that a file is not booked in part. */
-  private static void requireFunds(LedgerClient client, String source, List<SupplyRequest> held)
-      throws IOException {
+  private static boolean isSpent(LedgerClient client, String reference, @Nullable ApiError error) {
+    return error != null && SPENT.contains(error.code()) && !isBooked(client, reference);
+  }
+
+  /** Why the source cannot cover what is still to book, or null. */
+  private static @Nullable String lacks(LedgerClient client, String source, List<SupplyRequest> held) {
     BalancePage page =
         client.balances(BalanceRequest.TOTALS.withAccount(source).withLevels(1).withLimit(2)).join();
     if (page.accounts().stream().anyMatch(one -> !one.account().equals(source))) {
-      throw new IOException(
-          "nothing was loaded: %s has sub-accounts; give --from the one that holds the positions"
-              .formatted(source));
+      return source + " has sub-accounts; give --from the one that holds the positions";
     }
     Map<String, BigDecimal> available = new HashMap<>();
     page.totals().forEach(one -> available.put(one.asset(), new BigDecimal(one.available())));
@@ -204,19 +215,19 @@ public final class LoadCommand extends LedgerCommand {
             sum(
                 ofAsset.getValue().stream()
                     .filter(one -> !holders.contains(one.account()))
-                    .filter(one -> !isKnown(client, one.reference())));
+                    .filter(one -> !isBooked(client, one.reference())));
       }
       if (has.compareTo(needs) < 0) {
-        throw new IOException(
-            "nothing was loaded: %s has %s %s available, and the positions still to book need %s"
-                .formatted(source, has.toPlainString(), ofAsset.getKey(), needs.toPlainString()));
+        return "%s has %s %s available, and the positions still to book need %s"
+                .formatted(source, has.toPlainString(), ofAsset.getKey(), needs.toPlainString());
       }
     }
+    return null;
   }
 
   /** None of them can be given an opening position. */
-  private static Set<String> holders(LedgerClient client, String asset) throws IOException {
-    return client.snapshots().balances(AliasBook.EVERY_ACCOUNT.withAsset(asset)).accounts().stream()
+  private static Set<String> holders(LedgerClient client, String asset) {
+    return AliasBook.accountsOf(client, asset).stream()
         .filter(one -> one.holdings().stream().anyMatch(held -> held.balanceUnits() > 0))
         .map(BalancePage.Account::account)
         .collect(toSet());
@@ -228,9 +239,9 @@ public final class LoadCommand extends LedgerCommand {
         .reduce(BigDecimal.ZERO, BigDecimal::add);
   }
 
-  private static boolean isKnown(LedgerClient client, String reference) {
+  private static boolean isBooked(LedgerClient client, String reference) {
     try {
-      return client.lookUp(reference).join() != null;
+      return client.lookUp(reference).join().status() == InstructionStatus.SETTLED;
     } catch (CompletionException e) {
       ApiError error = ApiException.errorOf(e);
       if (error == null || error.code() != ErrorCode.UNKNOWN_REFERENCE) {

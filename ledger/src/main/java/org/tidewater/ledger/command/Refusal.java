@@ -12,6 +12,8 @@ public enum Refusal {
   ASSET_NOT_HELD_HERE("this ledger is not in that asset's tree"),
   NOT_A_ROOT("only the root of an asset's tree issues and redeems it"),
   INSUFFICIENT_BALANCE("the account's unlocked balance is too small"),
+  APPROVAL_LOST(
+      "this waited for approval in books that were lost, and is not booked; use a new reference"),
   POSITION_BOOKED("this opening position has been booked under another reference or client"),
   POSITION_CONFLICT(
       "the account has had another opening position in this asset, or holds some; use a move"),

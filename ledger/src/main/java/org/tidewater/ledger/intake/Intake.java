@@ -1,5 +1,6 @@
 package org.tidewater.ledger.intake;
 
+import org.tidewater.ledger.command.Status;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Optional;
@@ -79,7 +80,12 @@ public record Intake(
 
   private Result judge(Command.Instruct request) {
     Result answer = references.answerUnvetted(request);
-    if (answer != null) {
+    if (answer instanceof Result.Accepted(Instruction earlier, _)
+        && earlier.status() == Status.LOST
+        && !(request.order() instanceof Order.Settle)) {
+      // Callers take any answer to a move but a refusal for its booking.
+      return new Result.Refused(Refusal.APPROVAL_LOST, Field.REFERENCE);
+    } else if (answer != null) {
       return answer;
     }
     Refusal full = whyFull(archive.trim());

@@ -160,6 +160,7 @@ public final class Refusals {
       case NOTHING_TO_AMEND, NOTHING_TO_REALLOCATE -> ErrorCode.NOTHING_TO_AMEND;
       case AWAITS_APPROVAL, MOVE_IS_WAITING -> ErrorCode.AWAITING_APPROVAL;
       case NOT_APPROVED,
+          APPROVAL_LOST,
           APPROVAL_LAPSED,
           APPROVED_OUT_OF_TURN,
           APPROVAL_WAS_REFUSED,
