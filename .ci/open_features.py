@@ -21,10 +21,10 @@ def terms(reference: str, side: str, account: str, quantity: int, **more: object
     return {"reference": reference, "side": side, "securities_account": account, "isin": ISIN, "quantity": str(quantity), "deadline": deadline, **more}
 
 
-def trade(reference: str, seller: str | None, quantity: int, **sold: object) -> None:
-    both = {"currency": "USD", "amount": f"{quantity}.00", "by_name": True, "common_id": reference}
+def trade(reference: str, seller: str | None, quantity: int, hold: bool = False, **more: object) -> None:
+    both = {"currency": "USD", "amount": f"{quantity}.00", "by_name": True, "common_id": reference, **more}
     if seller:
-        call("birch", "instructions", terms(reference, "deliver", seller, quantity, counterparty="alder", **both, **sold))
+        call("birch", "instructions", terms(reference, "deliver", seller, quantity, counterparty="alder", hold=hold, **both))
     call("alder", "instructions", terms(reference, "receive", BUYER, quantity, counterparty="birch", **both))
 
 

@@ -28,6 +28,7 @@ final class Samples {
   static final String THIRD_RELEASE = "0.3.0/";
   static final String FOURTH_RELEASE = "0.4.0/";
   static final String FIFTH_RELEASE = "0.5.0/";
+  static final String SIXTH_RELEASE = "0.6.0/";
 
   /**
    * Each has a folder: one replica's files, the end of its log, a backup, and its API's answers.

@@ -93,6 +93,13 @@ class StoredBooksTest {
     aBackupRestores(Samples.FIFTH_RELEASE + name);
   }
 
+  /** It also has a trade in parts, a waiting pool, changes, and a dividend with a market claim. */
+  @ParameterizedTest
+  @ValueSource(strings = {"csd", "reserve", "alder", "birch"})
+  void aBackupOfTheSixthReleaseRestores(String name) throws IOException {
+    aBackupRestores(Samples.SIXTH_RELEASE + name);
+  }
+
   @Test
   void onlyBooksThatTheFourthReleaseKeptAreSearchedForAmendments() throws IOException {
     LedgerReader books = restore(Samples.FOURTH_RELEASE + "alder", scratch.resolve("fourth"));
