@@ -1,6 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.command.Field;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -25,6 +24,7 @@ import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Rebuilding;
 import org.tidewater.ledger.command.Refusal;

@@ -9,7 +9,13 @@ import org.tidewater.protocol.value.Asset;
  *
  * @param opening true for an opening position, which an account gets once for each asset
  */
-public record MoveRequest(String reference, String from, String to, String asset, String amount, @Nullable Boolean opening) {
+public record MoveRequest(
+    String reference,
+    String from,
+    String to,
+    String asset,
+    String amount,
+    @Nullable Boolean opening) {
   public MoveRequest(String reference, String from, String to, String asset, String amount) {
     this(reference, from, to, asset, amount, null);
   }

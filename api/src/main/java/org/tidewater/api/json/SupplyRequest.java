@@ -9,7 +9,8 @@ import org.tidewater.protocol.value.Asset;
  *
  * @param opening for an issue, as in {@link MoveRequest}
  */
-public record SupplyRequest(String reference, String account, String asset, String amount, @Nullable Boolean opening) {
+public record SupplyRequest(
+    String reference, String account, String asset, String amount, @Nullable Boolean opening) {
   public SupplyRequest(String reference, String account, String asset, String amount) {
     this(reference, account, asset, amount, null);
   }

@@ -1,16 +1,16 @@
 package org.tidewater.cli.client;
 
-import java.util.List;
-import org.tidewater.api.json.BalancePage;
 import static java.util.stream.Collectors.toMap;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.BalanceRequest;
 import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.BalancePage;
 import org.tidewater.files.iso.Aliases;
 
 /** Gives the account of an alias. It lists a ledger's accounts only once it is asked. */
@@ -26,7 +26,9 @@ final class AliasBook implements UnaryOperator<String> {
   public String apply(String alias) {
     if (accounts == null) {
       accounts =
- accountsOf(client, null).stream().map(BalancePage.Account::account).collect(toMap(Aliases::of, path -> path));
+          accountsOf(client, null).stream()
+              .map(BalancePage.Account::account)
+              .collect(toMap(Aliases::of, path -> path));
     }
     String account = accounts.get(alias);
     if (account == null) {

@@ -1,6 +1,5 @@
 package org.tidewater.cli.client;
 
-import org.tidewater.api.json.ErrorCode;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -13,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.FileReport;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;

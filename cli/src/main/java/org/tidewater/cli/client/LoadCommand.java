@@ -1,22 +1,17 @@
 package org.tidewater.cli.client;
 
-import java.util.LinkedHashMap;
-import org.tidewater.api.json.InstructionStatus;
-import java.util.ArrayList;
-import java.util.Set;
-import java.util.UUID;
-import java.util.stream.IntStream;
-import org.tidewater.api.json.BalancePage;
-import org.tidewater.api.json.Receipt;
-import static java.util.stream.Collectors.toSet;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -26,10 +21,13 @@ import org.tidewater.api.client.BalanceRequest;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.ErrorCode;
+import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.ItemResult;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.MoveRequest;
+import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.SupplyRequest;
 import org.tidewater.files.instruct.DecimalMark;
 import org.tidewater.files.instruct.SetupFiles;
@@ -113,7 +111,8 @@ public final class LoadCommand extends LedgerCommand {
   protected boolean run(LedgerClient client) throws IOException {
     InstrumentList listed =
         InstrumentFile.asList(client.rulebook().allInstruments().join().instruments());
-    SetupFiles files = new SetupFiles(new FileRules(listed), decimalMark, ignored, new AliasBook(client));
+    SetupFiles files =
+        new SetupFiles(new FileRules(listed), decimalMark, ignored, new AliasBook(client));
     switch (kind) {
       case ACCOUNTS -> send(files.accounts(file), Function.identity(), client::open);
       case MOVES -> send(files.moves(file), MoveRequest::reference, client::move);
@@ -164,7 +163,8 @@ public final class LoadCommand extends LedgerCommand {
       List<SupplyRequest> sent =
           left.stream()
               .map(one ->
-                  new SupplyRequest(one.reference() + suffix, one.account(), one.asset(), one.amount(), true))
+                  new SupplyRequest(
+                      one.reference() + suffix, one.account(), one.asset(), one.amount(), true))
               .toList();
       List<ItemResult<Receipt>> answers = submit(client, sent).join();
       List<SupplyRequest> spent = new ArrayList<>();
@@ -176,7 +176,8 @@ public final class LoadCommand extends LedgerCommand {
           spent.add(one);
         }
       }
-      left = from == null || spent.isEmpty() || lacks(client, from, spent) == null ? spent : List.of();
+      left =
+          from == null || spent.isEmpty() || lacks(client, from, spent) == null ? spent : List.of();
     }
     return CompletableFuture.completedFuture(List.copyOf(results.values()));
   }
@@ -189,7 +190,8 @@ public final class LoadCommand extends LedgerCommand {
         : client.move(
             positions.stream()
                 .map(one ->
-                    new MoveRequest(one.reference(), source, one.account(), one.asset(), one.amount(), true))
+                    new MoveRequest(
+                        one.reference(), source, one.account(), one.asset(), one.amount(), true))
                 .toList());
   }
 
@@ -198,9 +200,12 @@ public final class LoadCommand extends LedgerCommand {
   }
 
   /** Why the source cannot cover what is still to book, or null. */
-  private static @Nullable String lacks(LedgerClient client, String source, List<SupplyRequest> held) {
+  private static @Nullable String lacks(
+      LedgerClient client, String source, List<SupplyRequest> held) {
     BalancePage page =
-        client.balances(BalanceRequest.TOTALS.withAccount(source).withLevels(1).withLimit(2)).join();
+        client
+            .balances(BalanceRequest.TOTALS.withAccount(source).withLevels(1).withLimit(2))
+            .join();
     if (page.accounts().stream().anyMatch(one -> !one.account().equals(source))) {
       return source + " has sub-accounts; give --from the one that holds the positions";
     }
@@ -219,7 +224,7 @@ public final class LoadCommand extends LedgerCommand {
       }
       if (has.compareTo(needs) < 0) {
         return "%s has %s %s available, and the positions still to book need %s"
-                .formatted(source, has.toPlainString(), ofAsset.getKey(), needs.toPlainString());
+            .formatted(source, has.toPlainString(), ofAsset.getKey(), needs.toPlainString());
       }
     }
     return null;

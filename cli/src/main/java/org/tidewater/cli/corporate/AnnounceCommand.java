@@ -141,7 +141,8 @@ final class AnnounceCommand extends LedgerCommand {
     List<Terms> all =
         file == null
             ? List.of(typed(client))
-            : new CorporateActionFile(decimalMark, dateOrder, zone, ignored, payingLedger).read(file, check);
+            : new CorporateActionFile(decimalMark, dateOrder, zone, ignored, payingLedger)
+                .read(file, check);
     all.forEach(check);
     if (dryRun) {
       all.forEach(terms -> print(terms, ActionText.headline(terms)));

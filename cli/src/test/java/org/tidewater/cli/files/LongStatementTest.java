@@ -8,27 +8,21 @@ import static org.tidewater.cli.live.LiveNetwork.CASH;
 import static org.tidewater.cli.live.LiveNetwork.SHARES;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.tidewater.api.client.BalanceRequest;
-import org.tidewater.api.json.BalancePage;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionStatus;
-import org.tidewater.api.json.MoveRequest;
 import org.tidewater.cli.live.LiveNetwork;
-import org.tidewater.files.instruct.SetupFiles;
-import org.tidewater.files.iso.Aliases;
 import org.tidewater.files.iso.Writer;
 
 /** ISO statements of more than one page, whose later pages need their trades looked up. */
@@ -66,7 +60,9 @@ class LongStatementTest {
   private static void buy(String reference, Map<String, Long> shares) throws InterruptedException {
     Instant deadline = Instant.now().plusSeconds(600);
     var sale =
-        InstructionRequest.deliver(reference, deadline).leg(SHARES, FUNDS, ACCOUNT).against(CASH, FUNDS);
+        InstructionRequest.deliver(reference, deadline)
+            .leg(SHARES, FUNDS, ACCOUNT)
+            .against(CASH, FUNDS);
     var purchase =
         InstructionRequest.receive(reference, deadline)
             .block(SHARES, shares)
@@ -79,6 +75,10 @@ class LongStatementTest {
   }
 
   private static List<String> textsOf(String xml, String element) {
-    return Pattern.compile("<" + element + ">([^<]*)").matcher(xml).results().map(one -> one.group(1)).toList();
+    return Pattern.compile("<" + element + ">([^<]*)")
+        .matcher(xml)
+        .results()
+        .map(one -> one.group(1))
+        .toList();
   }
 }

@@ -1,22 +1,14 @@
 package org.tidewater.cli.files;
 
-import org.tidewater.cli.live.CommandRun;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.cli.live.LiveNetwork.ACCOUNT;
 import static org.tidewater.cli.live.LiveNetwork.ALDER;
-import static org.tidewater.cli.live.LiveNetwork.BIRCH;
 import static org.tidewater.cli.live.LiveNetwork.CASH;
-import static org.tidewater.cli.live.LiveNetwork.SHARES;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -24,13 +16,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.api.client.BalanceRequest;
 import org.tidewater.api.json.BalancePage;
-import org.tidewater.api.json.InstructionRequest;
-import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.MoveRequest;
+import org.tidewater.cli.live.CommandRun;
 import org.tidewater.cli.live.LiveNetwork;
 import org.tidewater.files.instruct.SetupFiles;
 import org.tidewater.files.iso.Aliases;
-import org.tidewater.files.iso.Writer;
 
 /** Whoever loads an opening position, and from whatever file, it is booked once. */
 @Timeout(300)
@@ -99,7 +89,12 @@ class OpeningPositionsTest {
   }
 
   private static long cents(String account) {
-    return live.client(ALDER).balances(BalanceRequest.TOTALS.withAccount(account)).join().totals().stream()
+    return live
+        .client(ALDER)
+        .balances(BalanceRequest.TOTALS.withAccount(account))
+        .join()
+        .totals()
+        .stream()
         .mapToLong(BalancePage.Holding::balanceUnits)
         .sum();
   }

@@ -96,7 +96,9 @@ public record CsvTable(
                 if (splitsNumber(header, positions, fields)) {
                   problems.add(new Problem(fields.getStartingLineNumber(), "", CsvRow.TOO_WIDE));
                 } else {
-                  action.accept(new CsvRow(source, positions, fields.getStartingLineNumber(), fields.getFields()));
+                  action.accept(
+                      new CsvRow(
+                          source, positions, fields.getStartingLineNumber(), fields.getFields()));
                 }
               };
             });

@@ -1,13 +1,10 @@
 package org.tidewater.files.instruct;
 
-import static java.util.stream.Collectors.toSet;
-
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

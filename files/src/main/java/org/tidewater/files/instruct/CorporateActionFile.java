@@ -1,6 +1,5 @@
 package org.tidewater.files.instruct;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.ZoneId;
@@ -10,16 +9,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.CorporateAction;
 import org.tidewater.api.json.CorporateAction.Terms;
-import org.tidewater.files.FileException;
-import org.tidewater.files.Problem;
 import org.tidewater.files.csv.CsvRow;
-import org.tidewater.files.csv.CsvTable;
 
 /** Reads announcements of dividends and coupons from CSV. A file with any fault gives nothing. */
 public final class CorporateActionFile {

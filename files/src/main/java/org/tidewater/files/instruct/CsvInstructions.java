@@ -6,8 +6,6 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -23,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.files.Claim;
 import org.tidewater.files.FileException;
-import org.tidewater.files.Problem;
 import org.tidewater.files.Problems;
 import org.tidewater.files.Total;
 import org.tidewater.files.csv.Cells;
@@ -80,7 +77,11 @@ final class CsvInstructions {
     }
     pass(bytes, problems, layout -> drafting(layout, action));
     requireNonNull(ending).check(bytes, problems);
-    stated.claim(numbers, total -> total == Total.CONTROL_TOTAL ? largestScale : mostDecimals, problems, claims);
+    stated.claim(
+        numbers,
+        total -> total == Total.CONTROL_TOTAL ? largestScale : mostDecimals,
+        problems,
+        claims);
   }
 
   private void pass(byte[] bytes, Problems problems, Function<ColumnLayout, RowAction> reader) {

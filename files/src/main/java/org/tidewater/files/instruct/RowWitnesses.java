@@ -1,8 +1,8 @@
 package org.tidewater.files.instruct;
 
-import org.tidewater.files.csv.CsvHeader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.util.regex.Pattern;
+import org.tidewater.files.csv.CsvHeader;
 import org.tidewater.files.csv.CsvRow;
 
 /** What all of a file's rows together show about whether their cells are in place. */

@@ -1,29 +1,24 @@
 package org.tidewater.files.instruct;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
-import java.util.function.UnaryOperator;
-import org.tidewater.files.instruct.SetupTable.Columns;
-import org.tidewater.files.instruct.SetupTable.Rows;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.SupplyRequest;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.api.text.Decimals;
 import org.tidewater.files.Encoding;
-import org.tidewater.files.FileException;
-import org.tidewater.files.Problem;
 import org.tidewater.files.csv.CsvRow;
-import org.tidewater.files.csv.CsvTable;
+import org.tidewater.files.instruct.SetupTable.Columns;
+import org.tidewater.files.instruct.SetupTable.Rows;
 import org.tidewater.files.iso.Aliases;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Tree;
@@ -162,7 +157,9 @@ public final class SetupFiles {
   }
 
   private String account(CsvRow row, String column) {
-    return row.parse(column, text -> Aliases.isAlias(text) ? aliases.apply(text) : checked(text, rules::checkAccount));
+    return row.parse(
+        column,
+        text -> Aliases.isAlias(text) ? aliases.apply(text) : checked(text, rules::checkAccount));
   }
 
   private String reference(CsvRow row) {
@@ -199,7 +196,8 @@ public final class SetupFiles {
     return row.parse(
         AMOUNT,
         text ->
-            Decimals.parse(asset, numbers.plain(text, AssetCodes.scale(asset), SetupTable.ANY_SEPARATOR))
+            Decimals.parse(
+                    asset, numbers.plain(text, AssetCodes.scale(asset), SetupTable.ANY_SEPARATOR))
                 .units());
   }
 }

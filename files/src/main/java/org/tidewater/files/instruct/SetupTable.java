@@ -9,8 +9,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -140,36 +140,34 @@ final class SetupTable<T> {
               .filter(at -> ColumnSynonyms.isSerial(header.titles().get(at)))
               .findFirst()
               .orElse(-1);
-      return sorting(
-          (record, _) -> {
-            CsvRow row = rowOf(record, record.getFields());
-            witnesses.note(header, record, serial);
-            numbers.observe(row.text(columns.number));
-            rows.observe(row);
-          });
+      return sorting((record, _) -> {
+        CsvRow row = rowOf(record, record.getFields());
+        witnesses.note(header, record, serial);
+        numbers.observe(row.text(columns.number));
+        rows.observe(row);
+      });
     }
 
     RowAction reading(BiConsumer<CsvRow, T> keep, Tally tally) {
-      return sorting(
-          (record, quoted) -> {
-            unknown.stream()
-                .filter(at -> !CsvRow.text(record, at).isEmpty())
-                .forEach(at ->
-                    others.report(record, at, others.faultOfUnknown(CsvRow.text(record, at), at)));
-            try {
-              CsvRow row = rowOf(record, record.getFields());
-              T item = rows.read(row, numbers::plainTotal);
-              refuseRunOn(record, quoted, item);
-              keep.accept(row, item);
-              String amount = rows.amount(item);
-              tally.add(amount, rows.quantity(item));
-              mostDecimals =
-                  Math.max(mostDecimals, amount == null ? 0 : NumberSpelling.decimals(amount));
-              count++;
-            } catch (FileException e) {
-              e.problems().forEach(problems::add);
-            }
-          });
+      return sorting((record, quoted) -> {
+        unknown.stream()
+            .filter(at -> !CsvRow.text(record, at).isEmpty())
+            .forEach(at ->
+                others.report(record, at, others.faultOfUnknown(CsvRow.text(record, at), at)));
+        try {
+          CsvRow row = rowOf(record, record.getFields());
+          T item = rows.read(row, numbers::plainTotal);
+          refuseRunOn(record, quoted, item);
+          keep.accept(row, item);
+          String amount = rows.amount(item);
+          tally.add(amount, rows.quantity(item));
+          mostDecimals =
+              Math.max(mostDecimals, amount == null ? 0 : NumberSpelling.decimals(amount));
+          count++;
+        } catch (FileException e) {
+          e.problems().forEach(problems::add);
+        }
+      });
     }
 
     /** Keeps the rows that state totals, and hands on the others. */
@@ -254,8 +252,7 @@ final class SetupTable<T> {
     private boolean isOtherReading(@Nullable T joined, T asWritten) {
       return joined != null
           && !joined.equals(asWritten)
-          && !(hasControlTotal
-              && !Objects.equals(rows.amount(joined), rows.amount(asWritten)));
+          && !(hasControlTotal && !Objects.equals(rows.amount(joined), rows.amount(asWritten)));
     }
 
     private @Nullable T attempt(CsvRecord record, List<String> cells) {

@@ -1,11 +1,11 @@
 package org.tidewater.files.instruct;
 
-import java.util.function.IntFunction;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.Statement;
@@ -22,8 +21,7 @@ public final class Camt054 {
   }
 
   public static void write(Writer out, StatementPage page, Instant now) {
-    out.document(
-        VERSION, "BkToCstmrDbtCdtNtfctn", () -> new Camt054(out, page).report(now));
+    out.document(VERSION, "BkToCstmrDbtCdtNtfctn", () -> new Camt054(out, page).report(now));
   }
 
   private void report(Instant now) {

@@ -2,9 +2,7 @@ package org.tidewater.files.iso;
 
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.Statement;
 
 /** Writes a statement of the securities that were booked in a period. */

@@ -1,6 +1,5 @@
 package org.tidewater.files.iso;
 
-import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
@@ -11,6 +10,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -77,12 +77,16 @@ final class Wrappers {
     }
 
     void add(String part, Total total, Stated figure) {
-      stated.computeIfAbsent(part, _ -> new EnumMap<>(Total.class)).merge(total, figure, Stated::plus);
+      stated
+          .computeIfAbsent(part, _ -> new EnumMap<>(Total.class))
+          .merge(total, figure, Stated::plus);
     }
 
     Map<Total, Stated> totals() {
       Map<Total, Stated> all = new EnumMap<>(Total.class);
-      stated.values().forEach(part -> part.forEach((total, one) -> all.merge(total, one, Stated::and)));
+      stated
+          .values()
+          .forEach(part -> part.forEach((total, one) -> all.merge(total, one, Stated::and)));
       return all;
     }
   }
@@ -168,13 +172,15 @@ final class Wrappers {
     if (wrapper.unread != null) {
       problems.add(wrapper.unread);
     }
-    wrapper.totals().forEach((total, stated) ->
-        claims.accept(
-            new Claim(
-                total,
-                stated.each == null ? List.of(stated.sum) : List.of(stated.each, stated.sum),
-                "the file's " + stated.name,
-                wrapper.messagesBefore)));
+    wrapper
+        .totals()
+        .forEach((total, stated) ->
+            claims.accept(
+                new Claim(
+                    total,
+                    stated.each == null ? List.of(stated.sum) : List.of(stated.each, stated.sum),
+                    "the file's " + stated.name,
+                    wrapper.messagesBefore)));
   }
 
   private void state(Open element, Total total, String name, String text) {

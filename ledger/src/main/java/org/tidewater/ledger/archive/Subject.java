@@ -1,10 +1,9 @@
 package org.tidewater.ledger.archive;
 
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.protocol.value.Asset;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
@@ -15,6 +14,7 @@ import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.tape.Compact;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.PartyName;

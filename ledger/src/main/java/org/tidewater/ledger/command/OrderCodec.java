@@ -143,7 +143,9 @@ public final class OrderCodec {
         Compact.writeText(move.from().value(), out.writeByte(move.opening() ? OPENING_MOVE : MOVE));
         write(move.to(), move.leg(), out);
       }
-      case Order.Issue issue -> write(issue.account(), issue.leg(), out.writeByte(issue.opening() ? OPENING_ISSUE : ISSUE));
+      case Order.Issue issue ->
+          write(
+              issue.account(), issue.leg(), out.writeByte(issue.opening() ? OPENING_ISSUE : ISSUE));
       case Order.Redeem redeem -> write(redeem.account(), redeem.leg(), out.writeByte(REDEEM));
     }
   }
@@ -261,8 +263,10 @@ public final class OrderCodec {
   public static Order read(ByteReader in, Abridgement abridgement) {
     int first = in.readByte();
     return switch (first) {
-      case MOVE, OPENING_MOVE -> new Order.Move(readAccount(in), readAccount(in), readLeg(in), first == OPENING_MOVE);
-      case ISSUE, OPENING_ISSUE -> new Order.Issue(readAccount(in), readLeg(in), first == OPENING_ISSUE);
+      case MOVE, OPENING_MOVE ->
+          new Order.Move(readAccount(in), readAccount(in), readLeg(in), first == OPENING_MOVE);
+      case ISSUE, OPENING_ISSUE ->
+          new Order.Issue(readAccount(in), readLeg(in), first == OPENING_ISSUE);
       case REDEEM -> new Order.Redeem(readAccount(in), readLeg(in));
       case LATER_LEVEL -> readSettle(in.readByte(), in.readByte(), in, abridgement);
       default ->

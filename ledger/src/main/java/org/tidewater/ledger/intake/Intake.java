@@ -1,6 +1,5 @@
 package org.tidewater.ledger.intake;
 
-import org.tidewater.ledger.command.Status;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Optional;
@@ -18,6 +17,7 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.instruction.Footprint;
 import org.tidewater.ledger.instruction.HoldState;

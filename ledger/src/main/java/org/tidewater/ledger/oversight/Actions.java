@@ -208,7 +208,8 @@ public final class Actions {
     return switch (order) {
       case Order.Move(var from, var to, var leg, _) ->
           "move " + text(leg) + " from " + from.value() + " to " + to.value();
-      case Order.Issue(var account, var leg, _) -> "issue " + text(leg) + " into " + account.value();
+      case Order.Issue(var account, var leg, _) ->
+          "issue " + text(leg) + " into " + account.value();
       case Order.Redeem(var account, var leg) -> "redeem " + text(leg) + " from " + account.value();
       case Order.Settle _ -> "";
     };

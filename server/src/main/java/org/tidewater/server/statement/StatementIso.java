@@ -1,23 +1,22 @@
 package org.tidewater.server.statement;
 
-import java.util.SequencedMap;
-import java.util.LinkedHashMap;
-import java.util.function.Supplier;
-import org.tidewater.ledger.posting.StatementReader;
-import org.tidewater.files.iso.StatementPage.Shares;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.Function;
+import java.util.SequencedMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Statement;
 import org.tidewater.files.iso.Camt054;
 import org.tidewater.files.iso.Market;
 import org.tidewater.files.iso.Semt017;
 import org.tidewater.files.iso.StatementPage;
+import org.tidewater.files.iso.StatementPage.Shares;
 import org.tidewater.files.iso.Writer;
+import org.tidewater.ledger.posting.StatementReader;
 
 /**
  * A statement's securities as a semt.017, or its cash as a camt.054, in as many pages as it takes.

@@ -114,9 +114,12 @@ public final class InstructionViews {
         moment(instruction.finishedMillis()),
         order instanceof Order.Settle settle ? request(reference, settle) : null,
         order instanceof Order.Move(var from, var to, var leg, var opening)
-            ? MoveRequest.of(reference, from.value(), to.value(), leg.asset(), leg.amount().units()).asOpening(opening)
+            ? MoveRequest.of(reference, from.value(), to.value(), leg.asset(), leg.amount().units())
+                .asOpening(opening)
             : null,
-        order instanceof Order.Issue(var account, var leg, var opening) ? supply(reference, account, leg).asOpening(opening) : null,
+        order instanceof Order.Issue(var account, var leg, var opening)
+            ? supply(reference, account, leg).asOpening(opening)
+            : null,
         order instanceof Order.Redeem(var account, var leg)
             ? supply(reference, account, leg)
             : null,

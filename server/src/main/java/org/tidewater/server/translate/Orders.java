@@ -273,12 +273,15 @@ public final class Orders {
     return new Order.Move(
         account("from", request.from()),
         account("to", request.to()),
-        leg(request.asset(), request.amount(), listed), Boolean.TRUE.equals(request.opening()));
+        leg(request.asset(), request.amount(), listed),
+        Boolean.TRUE.equals(request.opening()));
   }
 
   public static Order.Issue issue(SupplyRequest request, InstrumentList listed) {
     return new Order.Issue(
-        account("account", request.account()), leg(request.asset(), request.amount(), listed), Boolean.TRUE.equals(request.opening()));
+        account("account", request.account()),
+        leg(request.asset(), request.amount(), listed),
+        Boolean.TRUE.equals(request.opening()));
   }
 
   public static Order.Redeem redeem(SupplyRequest request, InstrumentList listed) {

@@ -1,23 +1,23 @@
 package org.tidewater.server.translate;
 
-import java.util.List;
-import java.time.ZoneOffset;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.tidewater.api.json.MoveRequest;
-import org.tidewater.files.iso.Aliases;
-import org.tidewater.files.instruct.CorporateActionFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.api.json.MoveRequest;
 import org.tidewater.files.FileException;
+import org.tidewater.files.instruct.CorporateActionFile;
 import org.tidewater.files.instruct.SetupFiles;
+import org.tidewater.files.iso.Aliases;
 
 class SetupFilesTest {
   private final SetupFiles files = ignoring();
@@ -69,9 +69,11 @@ class SetupFilesTest {
 
   @Test
   void aFileThatStopsInItsLastRowGivesNothing() throws IOException {
-    assertThatThrownBy(() -> files.moves(write("reference,from,to,asset,amount\nm1,f/a,f/b,USD,12")))
+    assertThatThrownBy(
+            () -> files.moves(write("reference,from,to,asset,amount\nm1,f/a,f/b,USD,12")))
         .hasMessageContaining("cut off");
-    assertThatThrownBy(() -> files.positions(write("account,asset,amount\nf/b,USD,12"), "opening")).hasMessageContaining("cut off");
+    assertThatThrownBy(() -> files.positions(write("account,asset,amount\nf/b,USD,12"), "opening"))
+        .hasMessageContaining("cut off");
     assertThatThrownBy(() -> files.accounts(write("account\nf/equ")))
         .hasMessageContaining("cut off");
   }

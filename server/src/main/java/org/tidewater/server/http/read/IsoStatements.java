@@ -1,24 +1,22 @@
 package org.tidewater.server.http.read;
 
-import java.util.LinkedHashMap;
-import java.util.Collections;
-import java.util.function.Function;
-import org.tidewater.files.iso.StatementPage.Shares;
 import static java.util.Objects.requireNonNull;
+
 import io.netty.handler.codec.http.HttpHeaderValues;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +26,7 @@ import org.tidewater.api.json.Statement;
 import org.tidewater.api.json.Wire;
 import org.tidewater.files.iso.Market;
 import org.tidewater.files.iso.Semt018;
-import org.tidewater.files.iso.StatementPage;
+import org.tidewater.files.iso.StatementPage.Shares;
 import org.tidewater.files.iso.Writer;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
@@ -85,7 +83,8 @@ public final class IsoStatements {
         out -> {
           try {
             StatementIso.Causes causes =
-                (movements, enough) -> explain(movements, enough, format == Statement.Format.CAMT054);
+                (movements, enough) ->
+                    explain(movements, enough, format == Statement.Format.CAMT054);
             StatementIso pages = new StatementIso(out, format, market, now, causes, reader);
             views.write(heading, reader.get(), pages);
           } catch (IOException e) {
@@ -114,8 +113,10 @@ public final class IsoStatements {
           return shares.subList(0, own.getFirst());
         }
         // A reference may have been used again since.
-        if (found.isPresent() && hashesOf(found.get()).map(String::valueOf).anyMatch(key.hash()::equals)) {
-          InstructionState cause = InstructionViews.state(new ClientId(key.client()), found.get(), 0);
+        if (found.isPresent()
+            && hashesOf(found.get()).map(String::valueOf).anyMatch(key.hash()::equals)) {
+          InstructionState cause =
+              InstructionViews.state(new ClientId(key.client()), found.get(), 0);
           Function<Statement.Movement, Shares> sharing = Shares.of(cause, isOfCash, market);
           for (int place : own) {
             shares.set(place, sharing.apply(movements.get(place)));
