@@ -47,6 +47,7 @@ def send_pooled(release: Path | str, account: str, number: int, day: str) -> Non
 <Lnkgs><PrcgPos><Cd>WITH</Cd></PrcgPos><Ref><PoolId>pool</PoolId></Ref></Lnkgs>
 <TradDtls><SttlmDt><Dt><Dt>{day}</Dt></Dt></SttlmDt></TradDtls><FinInstrmId><ISIN>{ISIN}</ISIN></FinInstrmId>
 <QtyAndAcctDtls><SttlmQty><Qty><Unit>{SHARES[account]}</Unit></Qty></SttlmQty><SfkpgAcct><Id>{account}</Id></SfkpgAcct></QtyAndAcctDtls>
+<SttlmParams><SctiesTxTp><Cd>TRAD</Cd></SctiesTxTp></SttlmParams>
 <RcvgSttlmPties><Pty1><Id><NmAndAdr><Nm>alder</Nm></NmAndAdr></Id></Pty1></RcvgSttlmPties>
 <SttlmAmt><Amt Ccy="USD">{SHARES[account]}.00</Amt><CdtDbtInd>CRDT</CdtDbtInd></SttlmAmt></SctiesSttlmTxInstr></Document>""")
     run(release, "instruct", "pooled.xml", "--by-name", "--ledger", "birch")
