@@ -54,6 +54,8 @@ public record StatementPage(
   }
 
   /**
+   * A movement, and what else its entry says.
+   *
    * @param cash the same settlement's cash in this account, for when it has no shares
    * @param isFirst whether it is the statement's first of its account and asset; likewise {@code
    *     isLast}

@@ -1,0 +1,21 @@
+# A colleague or a second file books an opening position again
+
+## Found by
+
+A tester's scripts, `messages/colleague-loads-positions-again` and `outside/second-file-books-position-again`, at 57aff34f9.
+
+## How it showed
+
+1,000 shares became 2,000 when a second operator ran the same command, or when a second file had a `reference` column.
+
+## Cause
+
+Only the position's reference kept it from being booked again, and a reference belongs to one client.
+
+## Fix
+
+The ledger keeps a note of each opening position by account and asset. See [one reader of set-up files](../set-up-files.md).
+
+## Test
+
+`OpeningPositionsTest`.
