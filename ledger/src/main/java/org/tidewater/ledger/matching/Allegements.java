@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Allegement;
@@ -12,6 +13,7 @@ import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.view.Directory;
+import org.tidewater.protocol.value.Deadline;
 import org.tidewater.protocol.value.SettlementDate;
 
 /** What clients see of counterparties' unmatched instructions, and whether they may accept one. */
@@ -28,9 +30,11 @@ public final class Allegements {
   private final Listings listings;
   private final Fit fit;
   private final Epochs epochs;
+  private final Predicate<Deadline> hasLapsed;
   private final NearMisses nearMisses;
 
-  Allegements(Counterparties counterparties, Listings listings, Fit fit, Epochs epochs) {
+  Allegements(Counterparties counterparties, Listings listings, Fit fit, Epochs epochs, Predicate<Deadline> hasLapsed) {
+    this.hasLapsed = hasLapsed;
     this.counterparties = counterparties;
     this.listings = listings;
     this.fit = fit;
@@ -82,7 +86,8 @@ public final class Allegements {
   public List<Allegement> page(long after, int limit) {
     return listings
         .allegementsAfter(after)
-        .filter(one -> !epochs.isChanging(one.pair()))
+        // One that was held up on its way may have lapsed already, and its timer has yet to run.
+        .filter(one -> !epochs.isChanging(one.pair()) && !hasLapsed.test(one.deadline()))
         .limit(limit)
         .map(one -> nearMisses.allegementOf(one, resemblesOwn(one, TermsIndex.NEIGHBOURS)))
         .toList();

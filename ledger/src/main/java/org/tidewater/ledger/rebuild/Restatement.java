@@ -417,6 +417,10 @@ final class Restatement {
 
   private void forgetWhatIsDone() {
     evidence.legless.values().removeIf(inference::hasLeg);
+    // Each ledger below that is heard late may report it again, and it must not be booked twice.
+    evidence.dues.values().stream()
+        .filter(due -> due.local && isDone(due))
+        .forEach(due -> evidence.ended.add(due.attempt()));
     evidence.dues.values().removeIf(this::isDone);
     if (!awaitsSome) {
       evidence.unsent.clear();
