@@ -235,6 +235,11 @@ public final class Ledger implements StateMachine {
   }
 
   @Override
+  public boolean mayHaveForgottenLostWork() {
+    return loss().epoch() != 0 && parts.archive.mayHaveForgotten(loss().untilMillis());
+  }
+
+  @Override
   public Rebuild rebuild() {
     return parts.rebuild;
   }

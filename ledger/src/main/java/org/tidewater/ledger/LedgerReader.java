@@ -139,6 +139,9 @@ public interface LedgerReader {
 
   OldInstructions oldInstructions();
 
+  /** Whether some instructions that the latest loss ended may be kept no longer. */
+  boolean mayHaveForgottenLostWork();
+
   Rebuild rebuild();
 
   Closures closures();

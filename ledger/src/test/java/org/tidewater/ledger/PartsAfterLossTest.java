@@ -47,6 +47,7 @@ import org.tidewater.protocol.value.Scope;
 
 /** Alpha has 100 shares and sells 160 for 801 cents, in parts of 15. Six settle. */
 class PartsAfterLossTest extends LostSpanFixture {
+  private static final AccountPath LATER = new AccountPath("later");
   private static final List<Long> SIX = List.of(15L, 6L, 90L, 450L);
 
   private Command.Instruct sale;
@@ -223,21 +224,40 @@ class PartsAfterLossTest extends LostSpanFixture {
   }
 
   @Test
-  void aClaimSaysThatItsPartsAreBookedToTheAccountsFromBeforeALostReallocation() {
-    AccountPath later = new AccountPath("later");
-    net.apply("alpha", new Command.Open(later));
+  void partsThatFollowedALostReallocationWaitForItsClaim() {
+    Command.Instruct second = reallocateAndSettleParts();
+
+    rebuildTogether(List.of("alpha"));
+
+    assertThat(claim("alpha", sale)).isEqualTo(refused(Refusal.REALLOCATED_SINCE));
+    net.apply("alpha", new Command.Open(LATER));
+    assertThat(claim("alpha", second)).isInstanceOf(Result.Accepted.class);
+    net.pass(2_000);
+    assertThat(stateAt("alpha").status()).isEqualTo(Status.PARTLY_SETTLED);
+    assertThat(net.holding("alpha", LATER, EURO).balance().units()).isEqualTo(450);
+    assertThat(net.holding("alpha", MAIN, EURO).balance().units()).isZero();
+  }
+
+  private Command.Instruct reallocateAndSettleParts() {
+    net.apply("alpha", new Command.Open(LATER));
     net.apply("beta", new Command.SetPartials(Subtree.WHOLE, false, Revision.ANY));
     trade("matched");
     Order.Settle first = (Order.Settle) sale.order();
     Command.Instruct second =
         sale.with(
-            Reallocation.of(first, 1, first.securities(), Split.of(EURO, new Amount(801), later)));
+            Reallocation.of(first, 1, first.securities(), Split.of(EURO, new Amount(801), LATER)));
     assertThat(net.apply("alpha", second)).isInstanceOf(Result.Accepted.class);
     net.apply("beta", new Command.SetPartials(Subtree.WHOLE, true, Revision.ANY));
     net.pass(8_000);
-    assertThat(net.holding("alpha", later, EURO).balance().units()).isEqualTo(450);
+    assertThat(net.holding("alpha", LATER, EURO).balance().units()).isEqualTo(450);
+    return second;
+  }
 
-    loseAndClaim("alpha");
+  @Test
+  void aClaimSaysThatItsPartsAreBookedToTheAccountsFromBeforeALostReallocation() {
+    Command.Instruct second = reallocateAndSettleParts();
+
+    loseAndClaim("alpha cust1");
 
     assertThat(stateAt("alpha").status()).isEqualTo(Status.PARTLY_SETTLED);
     assertThat(net.holding("alpha", MAIN, EURO).balance().units()).isEqualTo(450);

@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -57,8 +58,51 @@ class RebuildReallocationTest extends RebuildFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void booksThatHadOnlyTheFirstSayThatTheReallocationIsLost(boolean isByName) {
+  void theFirstVersionTakesNothing(boolean isByName) {
+    tradeAndLose(isByName, false);
+
+    assertThat(claim("alpha", first)).isEqualTo(refused(Refusal.REALLOCATED_SINCE));
+
+    assertThatOnlyTheLastAccountsAreBooked();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void booksThatHadOnlyTheFirstWaitForTheLast(boolean isByName) {
     tradeAndLose(isByName, true);
+
+    assertThat(net.ledgers.get("alpha").oldInstructions().unclaimed()).isEqualTo(1);
+    assertThat(claim("alpha", first)).isEqualTo(refused(Refusal.REALLOCATED_SINCE));
+
+    assertThatOnlyTheLastAccountsAreBooked();
+  }
+
+  /** Its via would otherwise differ from its lock's, and show the custodian a reallocation. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCustodianThatIsRebuiltInBetweenIsGivenTheLocksOwnCode(boolean isByName) {
+    trade(isByName, true);
+    rebuild("cust1");
+    rebuild("alpha");
+    goOn("alpha");
+
+    assertThatOnlyTheLastAccountsAreBooked();
+  }
+
+  private void assertThatOnlyTheLastAccountsAreBooked() {
+    assertSettled(claim("alpha", second));
+    net.restoreTwin("alpha");
+    assertThat(net.holding("alpha", MAIN, SHARE).balance().units()).isEqualTo(60);
+    assertThat(net.holding("alpha", MAIN, EURO).balance().units()).isEqualTo(400);
+    assertThat(net.holding("alpha", EMPTY, EURO).balance().units()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ifItsCustodianIsLostWithItTheClaimSaysThatTheReallocationIsLost(boolean isByName) {
+    trade(isByName, true);
+    rebuildTogether(List.of("alpha", "cust1"));
+    goOn("alpha");
 
     assertThat(claim("alpha", second)).isEqualTo(refused(Refusal.REALLOCATION_LOST));
 
@@ -72,6 +116,12 @@ class RebuildReallocationTest extends RebuildFixture {
   }
 
   private void tradeAndLose(boolean isByName, boolean firstIsInTheBackup) {
+    trade(isByName, firstIsInTheBackup);
+    rebuild("alpha");
+    goOn("alpha");
+  }
+
+  private void trade(boolean isByName, boolean firstIsInTheBackup) {
     Order.Settle sale =
         new Order.Settle(
                 Side.DELIVER,
@@ -103,8 +153,6 @@ class RebuildReallocationTest extends RebuildFixture {
     net.apply("alpha", second);
     net.pass(8_000);
     assertThat(seller.status()).isEqualTo(Status.SETTLED);
-    rebuild("alpha");
-    goOn("alpha");
   }
 
   private static PartyNames naming(String other) {

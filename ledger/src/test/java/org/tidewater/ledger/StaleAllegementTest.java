@@ -36,6 +36,20 @@ class StaleAllegementTest extends NamedDesks {
   }
 
   @Test
+  void anOfferThatArrivesAfterItsInstructionHasExpiredIsNeverListed() {
+    long marginsMillis = deadline.epochMillis() - expiryMillis(sale());
+    net.hold(hop -> hop.from().equals("alpha"));
+    Handle sale = sale().with(draft -> draft.until = net.in(marginsMillis + 3_000)).send();
+    net.pass(3_200);
+    assertAll(Status.EXPIRED, sale);
+
+    net.afterEach = _ -> assertThat(allegements("beta")).isEmpty();
+    net.release();
+
+    assertThat(net.hops).anyMatch(hop -> hop.to().equals("beta"));
+  }
+
+  @Test
   void aRestartDoesNotAllegeATradeThatOnlyItsBuyerHasFinished() {
     net.hold(hop -> hop.from().equals("bank1") && hop.message() instanceof Message.Settled);
     Handle sale = sale().send();

@@ -1,5 +1,6 @@
 package org.tidewater.api.json;
 
+import org.jspecify.annotations.Nullable;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -11,8 +12,10 @@ import java.util.stream.Collectors;
  *     keeps a request from before the loss from acting again
  * @param from with the next, the span in which changes that no neighbour saw are lost
  * @param earlier the spans of the losses before it, oldest first
+ * @param forgotten true once some instructions that it ended may be kept no longer
  */
-public record Loss(long epoch, Instant from, Instant until, List<Span> earlier) {
+public record Loss(
+    long epoch, Instant from, Instant until, List<Span> earlier, @Nullable Boolean forgotten) {
   public record Span(Instant from, Instant until) {}
 
   public Loss {

@@ -81,7 +81,15 @@ public final class LostCommand extends LedgerCommand {
           undecided
               + " more may have settled, and are still open. Claim them, and then run this again.");
     }
-    return undecided == 0;
+    // Asked last, since the ledger may have forgotten some while they were being listed.
+    Loss after = client.credentials().whoAmI().join().loss();
+    boolean isWhole = after != null && after.forgotten() == null;
+    if (!isWhole) {
+      note(
+          "This is incomplete: %s no longer keeps all that the loss ended. Take what was open from your own records."
+              .formatted(me.ledger()));
+    }
+    return undecided == 0 && isWhole;
   }
 
   private void write(List<InstructionState> lost, Loss loss, Path file) throws IOException {

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.archive;
 
+import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.ledger.view.Loss;
 import static java.util.Objects.requireNonNullElse;
 import static org.tidewater.ledger.tape.Series.LASTING;
 import static org.tidewater.ledger.tape.Series.OUTCOMES;
@@ -43,6 +45,9 @@ public final class Archive {
   /** Half of a usual outcome. */
   private static final int BYTES_A_KEY = 96;
 
+  /** Longer than any holiday that a desk may be away for. */
+  private static final long AFTER_LOSS_MILLIS = 7 * SettlementDate.DAY_MILLIS;
+
   private final Context context;
   private final ByteWriter scratch = new ByteWriter();
   private final Keys keys = new Keys();
@@ -58,6 +63,10 @@ public final class Archive {
   private final Indexes indexes;
 
   private long added;
+
+  /** When it last forgot any outcome. */
+  private long forgotMillis;
+
   private long unrecordedAmendmentsMillis;
 
   private final RetentionClock clock;
@@ -348,9 +357,26 @@ public final class Archive {
     return recent.isAging() || lasting.isAging() ? clock.nextStepMillis() : Agenda.NEVER;
   }
 
-  /** Forgets what has been kept long enough, and returns the weight of what remains. */
-  public long trim() {
-    return recent.trim() + lasting.trim();
+  /**
+   * Forgets what has been kept long enough, and returns the weight of what remains. Soon after a
+   * loss, desks have yet to ask what became of their work, so it forgets only to make room.
+   */
+  public long trim(long mostWeight) {
+    long before = recent.weight() + lasting.weight();
+    Loss loss = context.loss();
+    if (loss.epoch() != 0
+        && context.nowMillis() - loss.untilMillis() < AFTER_LOSS_MILLIS
+        && before < mostWeight) {
+      return before;
+    }
+    long after = recent.trim() + lasting.trim();
+    forgotMillis = after < before ? context.nowMillis() : forgotMillis;
+    return after;
+  }
+
+  /** Whether the outcome of an instruction may be gone, if it ended or was due at this time. */
+  public boolean mayHaveForgotten(long millis) {
+    return millis < forgotMillis - context.limits().keepMillis();
   }
 
   /** As {@link org.tidewater.ledger.LedgerReader#unrecordedAmendmentsMillis}. */
@@ -362,7 +388,7 @@ public final class Archive {
     unrecordedAmendmentsMillis = 0;
   }
 
-  /** What {@link #trim} would return. */
+  /** What {@link #trim} would return, if it had to make room. */
   public long keptWeight() {
     return recent.keptWeight() + lasting.keptWeight();
   }
@@ -439,6 +465,10 @@ public final class Archive {
         Section.flat("archive", this::write, this::restore),
         Section.flat("indexes", this::writeIndexes, this::restoreIndexes),
         trails.section(),
+        Section.flat(
+            "forgotten-outcomes",
+            out -> out.writeLong(forgotMillis),
+            in -> forgotMillis = in.readLong()),
         Section.flat(
             "unrecorded-amendments",
             out -> out.writeLong(unrecordedAmendmentsMillis),

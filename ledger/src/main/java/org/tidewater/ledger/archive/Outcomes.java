@@ -126,6 +126,10 @@ final class Outcomes {
     return spans.weight();
   }
 
+  long weight() {
+    return spans.weight();
+  }
+
   /** Whether more time must pass before all can be forgotten. */
   boolean isAging() {
     return spans.weight() > 0 && spans.latestMillis() >= clock.surelyPassedMillis();

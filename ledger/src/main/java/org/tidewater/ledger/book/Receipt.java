@@ -50,7 +50,10 @@ public record Receipt(
     return returned != null;
   }
 
-  /** Of a rebuilt debit that is no child's: the {@link HolderCode} of the instruction that paid. */
+  /**
+   * Of a debit that is no child's, and was rebuilt or reallocated: the {@link HolderCode} of the
+   * instruction that paid.
+   */
   public int ownCode() {
     return HolderCode.isOwn(via.bits()) ? via.bits() : HolderCode.OWN;
   }

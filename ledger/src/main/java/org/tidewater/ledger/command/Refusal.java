@@ -208,6 +208,10 @@ public enum Refusal {
       "nothing changed: this request bears another epoch than the books, which have lost work; claim what had settled, and instruct anew what you still want"),
   NOTHING_TO_CLAIM(
       "nothing proves that this settled, so it has no effect in these books; if you were told that it had settled, ask the operator to look in suspense before you instruct it anew"),
+  TOO_OLD_TO_TELL(
+      "this ledger no longer keeps outcomes as old as this one's, so it cannot say whether this settled; look in your statements, and do not instruct it anew until you know"),
+  REALLOCATED_SINCE(
+      "this settled after a later reallocation, which the books have lost; claim it with its last accounts and that reallocation's number"),
   ALREADY_CLAIMED("another instruction has the settlement under this ticket or these terms"),
   /** Worth retrying. */
   STILL_SOUGHT(

@@ -53,6 +53,9 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
     FINISHED
   }
 
+  /** No own code has this bit. */
+  private static final int CODE_IS_REALLOCATED = 1;
+
   private static final Phase[] PHASES = Phase.values();
   private static final Course[] COURSES = Course.values();
 
@@ -111,7 +114,7 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
     Order.Settle order = (Order.Settle) request.order();
     set(NUMBER, number);
     Foresight ahead = request.logged().foresight();
-    set(CODE, ahead != null ? ahead.code() : HolderCode.of(client, request.reference()));
+    setCode(ahead != null ? ahead.code() : HolderCode.of(client, request.reference()), order);
 
     set(STEPS_UP, order.scope().stepsUp() + 1);
 
@@ -143,7 +146,16 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
 
   /** Its {@link HolderCode}. */
   public int code() {
-    return (int) get(CODE);
+    return (int) get(CODE) & ~CODE_IS_REALLOCATED;
+  }
+
+  public boolean isReallocated() {
+    return (get(CODE) & CODE_IS_REALLOCATED) != 0;
+  }
+
+  private void setCode(int first, Order.Settle order) {
+    int number = order.reallocation();
+    set(CODE, number == 0 ? first : HolderCode.reallocated(first, number) | CODE_IS_REALLOCATED);
   }
 
   Details details() {
@@ -250,6 +262,7 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
     Division.Progress progress = division().progress();
     long agreedUnits = progress == null ? cashUnits() : progress.cashUnits();
     Details old = details();
+    setCode(HolderCode.of(client(), reference()), order);
     set(WEIGHT, order.weight());
     replace(
         Details.of(

@@ -82,7 +82,7 @@ public record Intake(
     if (answer != null) {
       return answer;
     }
-    Refusal full = whyFull(archive.trim());
+    Refusal full = whyFull(archive.trim(context.limits().keptInstructions() - footprint.weight()));
     if (full != null || oversight.list().isOutOfTurn()) {
       return new Result.Refused(full != null ? full : Refusal.OUT_OF_TURN, Field.NONE);
     }

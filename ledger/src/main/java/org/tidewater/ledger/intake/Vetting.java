@@ -172,10 +172,11 @@ public final class Vetting {
         || naming.allegedDate(order).epochDay() == day;
   }
 
-  /** Only what it takes to find an old request's legs and book them. No rule is applied again. */
+  /** What it takes to find an old request's legs, and the rules that no operator can change. */
   public Optional<Refused> checkClaim(Command.Instruct request, Order.Settle order) {
     boolean isByName = order.byName() != null;
     return checkAccounts(order)
+        .or(() -> checkProceeds(order))
         .or(() ->
             unless(
                 context.config().permits(order.scope())

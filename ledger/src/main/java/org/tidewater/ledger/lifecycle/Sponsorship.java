@@ -167,6 +167,11 @@ public final class Sponsorship implements Sponsor<InstructionRow> {
     }
 
     @Override
+    public boolean isReallocated() {
+      return row.isReallocated();
+    }
+
+    @Override
     public int slot() {
       return row.slot();
     }

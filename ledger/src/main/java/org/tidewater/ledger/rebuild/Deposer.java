@@ -314,7 +314,7 @@ final class Deposer {
     if (posting.account().isOmnibus()) {
       return HolderCode.of(posting.account().child());
     }
-    return origin != null && posting.amount() < 0
+    return origin != null && posting.amount() < 0 && receipt.ownCode() == HolderCode.OWN
         ? HolderCode.of(origin.client(), origin.reference())
         : receipt.ownCode();
   }

@@ -130,6 +130,9 @@ public record Claims(
     } else if (trace == null || trace instanceof Traces.Taken) {
       traces.forgetSeeks(old);
     }
+    if (trace == null && archive.mayHaveForgotten(order.deadline().epochMillis())) {
+      return refuse(Refusal.TOO_OLD_TO_TELL);
+    }
     return refuse(whyNot(trace));
   }
 
@@ -151,6 +154,7 @@ public record Claims(
       case null -> Refusal.NOTHING_TO_CLAIM;
       case Traces.Legs _ -> Refusal.HALF_FOUND;
       case Traces.OtherVersion _ -> Refusal.SETTLED_OTHERWISE;
+      case Traces.OtherAccounts _ -> Refusal.REALLOCATED_SINCE;
       case Traces.Taken _ -> Refusal.ALREADY_CLAIMED;
       case Traces.Sought _ -> Refusal.STILL_SOUGHT;
     };
@@ -171,6 +175,7 @@ public record Claims(
           case Traces.Taken taken when !taken.isClaimed() && traces.isRecent(taken.hash()) ->
               Refusal.UNCLAIMED_SETTLEMENT;
           case Traces.OtherVersion _ -> Refusal.SETTLED_OTHERWISE;
+          case Traces.OtherAccounts _ -> Refusal.UNCLAIMED_SETTLEMENT;
           case null, default -> traces.looksUnclaimed(old) ? Refusal.UNCLAIMED_SETTLEMENT : null;
         };
     return Optional.ofNullable(why).map(Claims::refuse);

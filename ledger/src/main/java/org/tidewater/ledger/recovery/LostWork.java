@@ -274,6 +274,7 @@ public final class LostWork implements OldWork {
               !found.isItsOwn() && found.legs().stream().anyMatch(traces::isInSuspense);
           case Traces.OtherVersion other ->
               row.isByName() && rebuild.suspense().holds(other.hash());
+          case Traces.OtherAccounts _ -> true;
           case null, default -> false;
         });
     boolean waits =

@@ -168,6 +168,11 @@ record OldRequest(
 
   /** What each of its locks left with the neighbour that saw it. */
   int code() {
+    return HolderCode.reallocated(firstCode(), order.reallocation());
+  }
+
+  /** The same, before any reallocation. */
+  int firstCode() {
     return HolderCode.of(client, reference);
   }
 

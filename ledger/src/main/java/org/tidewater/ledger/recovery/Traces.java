@@ -1,5 +1,6 @@
 package org.tidewater.ledger.recovery;
 
+import java.util.OptionalInt;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -58,6 +59,9 @@ public record Traces(
   /** Its reference has settled with other terms. */
   record OtherVersion(HashLock hash) implements Trace {}
 
+  /** It settled after a later reallocation than its own, and those legs are in suspense. */
+  record OtherAccounts(HashLock hash) implements Trace {}
+
   /**
    * Its ticket or its guess has settled, for another instruction.
    *
@@ -86,7 +90,7 @@ public record Traces(
         || switch (here) {
           case null -> false;
           case Legs found -> found.isWhole() && (found.isItsOwn() || old.hash() != null);
-          case OtherVersion _ -> true;
+          case OtherVersion _, OtherAccounts _ -> true;
           case Taken _, Sought _ -> old.hash() != null;
         };
   }
@@ -111,7 +115,7 @@ public record Traces(
             suspense.marks().withVersionOf(Mark.of(offer, 0)).map(hash -> under(hash, old, true)),
             Stream.of(partHere(old.firstPart()), otherVersion(old, offer)),
             naming.guessOf(old.order()).map(hash -> under(hash, old, false)),
-            suspense.marks().paidBy(old.code()).map(hash -> byCode(hash, old)))
+            Stream.of(old.code(), old.firstCode()).flatMap(suspense.marks()::paidBy).map(hash -> byCode(hash, old)))
         .<Trace>flatMap(traces -> traces.filter(Objects::nonNull))
         .findFirst()
         .orElse(null);
@@ -127,7 +131,7 @@ public record Traces(
         .withVersionOf(Mark.of(offerOf(part), 0))
         .map(hash -> under(hash, part, true))
         .filter(Objects::nonNull)
-        .map(found -> part.isBlock() ? new OtherVersion(found.hash()) : found)
+        .map(found -> part.isBlock() && found instanceof Legs ? new OtherVersion(found.hash()) : found)
         .findFirst()
         .orElse(null);
   }
@@ -149,11 +153,17 @@ public record Traces(
                 .map(suspense::allocatedTo)
                 .filter(Objects::nonNull)
                 .anyMatch(old::books);
-    if (!isItsOwn
-        && legs.stream()
+    OptionalInt reallocation =
+        legs.stream()
             .map(suspense::payerOf)
-            .anyMatch(payer -> payer != HolderCode.OWN && payer != old.code())) {
+            .filter(payer -> payer != HolderCode.OWN)
+            .mapToInt(payer -> HolderCode.reallocationOf(payer, old.firstCode()))
+            .findFirst();
+    if (!isItsOwn && reallocation.orElse(0) < 0) {
       return new Taken(hash, false);
+    } else if (reallocation.orElse(0) > old.order().reallocation()
+        && legs.stream().anyMatch(this::isInSuspense)) {
+      return new OtherAccounts(hash);
     }
     long sides = legs.stream().map(Settlement::direction).distinct().count();
     return new Legs(hash, legs, sides == old.lacking().size(), isItsOwn, old.isPart());

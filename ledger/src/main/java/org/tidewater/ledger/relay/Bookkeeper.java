@@ -1,5 +1,6 @@
 package org.tidewater.ledger.relay;
 
+import org.tidewater.protocol.value.Via;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
@@ -114,7 +115,9 @@ final class Bookkeeper {
         holder instanceof Child child ? child.link.sent() + 1 : 0,
         new Receipt(
             new Cutoff(record.cutoffMillis()),
-            record.via(),
+            holder instanceof Holder.Owner owner && record.isPayment() && owner.isReallocated()
+                ? new Via(owner.code())
+                : record.via(),
             above,
             decision,
             /* returned= */ null,

@@ -23,5 +23,8 @@ public sealed interface Holder permits Child, Holder.Owner {
 
     /** Names it in the journal. */
     Cause.Origin origin();
+
+    /** If not, its code follows from its origin. */
+    boolean isReallocated();
   }
 }

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.seal;
 
+import org.tidewater.ledger.command.Reallocation;
 import java.nio.charset.StandardCharsets;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Reference;
@@ -33,6 +34,20 @@ public final class HolderCode {
    */
   public static int of(ClientId client, Reference reference) {
     return (int) (stir(stir(0, client.value()), reference.composed()) >>> Integer.SIZE) & ~OWN_BITS;
+  }
+
+  /**
+   * For a lock that such an instruction makes after a reallocation. See
+   * journal/bugs/lost-reallocation-books-old-accounts.md.
+   */
+  public static int reallocated(int first, int reallocation) {
+    return first ^ (reallocation << Byte.SIZE);
+  }
+
+  /** The reallocation whose lock bore this code, or -1 if it was another instruction's. */
+  public static int reallocationOf(int code, int first) {
+    int number = (code ^ first) >>> Byte.SIZE;
+    return number <= Reallocation.LAST ? number : -1;
   }
 
   private static long stir(long state, String text) {

@@ -73,7 +73,8 @@ public final class Conditions {
                     new Loss.Span(
                         Instant.ofEpochMilli(span.fromMillis()),
                         Instant.ofEpochMilli(span.untilMillis())))
-                .toList());
+                .toList(),
+            ledger.mayHaveForgottenLostWork() ? true : null);
   }
 
   private static Condition.Stage stage(Replica replica) {

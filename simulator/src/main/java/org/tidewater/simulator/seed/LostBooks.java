@@ -1,5 +1,7 @@
 package org.tidewater.simulator.seed;
 
+import org.tidewater.ledger.link.Link;
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -78,6 +80,9 @@ public final class LostBooks {
 
   /** The roots whose old disks lack no answer to a desk, and how many they have. */
   private final Map<LedgerName, Integer> rootsThatToldNothing = new HashMap<>();
+
+  /** The hubs whose old disks lack nothing that a desk or their parent has heard. */
+  private final Map<LedgerName, BooleanSupplier> hubsThatToldNothing = new HashMap<>();
 
   /** Whether a link was cut or a leader killed about the latest blow. */
   private boolean wasDisturbed;
@@ -230,6 +235,7 @@ public final class LostBooks {
     Remains remains = struck.get(ledger);
     // One may have come back whole, and served until its parent was rebuilt.
     if ((remains != Remains.BACKUP && wasMendedByLostBooks(ledger))
+        || (hubsThatToldNothing.containsKey(ledger) && oldRequests.hasJudgedSinceTheBlow(ledger))
         || (rootsThatToldNothing.containsKey(ledger)
             && oldRequests.hasJudgedSinceTheBlow(ledger)
             && !couldBeShownASeal(ledger))) {
@@ -359,6 +365,7 @@ public final class LostBooks {
     struck.clear();
     wasDisturbed = false;
     rootsThatToldNothing.clear();
+    hubsThatToldNothing.clear();
     for (LedgerName victim : victims) {
       simulation.runFor(dice.nextInt(BUSY_MILLIS / 2 / victims.size()));
       blows.put(victim, prepare(victim, drawRemains(victim, victims)));
@@ -375,6 +382,7 @@ public final class LostBooks {
     rootsThatToldNothing
         .entrySet()
         .removeIf(root -> trail.answersFrom(root.getKey()) != root.getValue());
+    hubsThatToldNothing.values().removeIf(isStillSo -> !isStillSo.getAsBoolean());
     blows.forEach((victim, blow) -> {
       oldRequests.struck(victim);
       simulation.after(dice.anyScale(1, 3_000), blow.get()::heal);
@@ -429,6 +437,8 @@ public final class LostBooks {
         cluster.group(ledger).forEach(machine -> moments.put(machine, machine.drive().remember()));
         if (cluster.layout().config(ledger).role().isRoot()) {
           rootsThatToldNothing.put(ledger, trail.answersFrom(ledger));
+        } else if (cluster.layout().config(ledger).role().isHub()) {
+          hubsThatToldNothing.put(ledger, hasToldNothingSinceNow(ledger));
         }
         yield () -> faults.rollBack(ledger, machine -> requireNonNull(moments.get(machine)));
       }
@@ -443,6 +453,28 @@ public final class LostBooks {
         simulation.faults().count(FaultKind.CASH_ROOT_RECOVERY);
         yield () -> faults.wipe(ledger);
       }
+    };
+  }
+
+  /**
+   * A hub decides nothing, and its parent sends again what it has not acknowledged. So such disks
+   * are right to serve, though a child that heard a message twice may have them rebuilt.
+   */
+  private BooleanSupplier hasToldNothingSinceNow(LedgerName hub) {
+    LedgerName parent =
+        neighboursOf(hub).stream()
+            .filter(cluster.layout().config(hub)::trusts)
+            .findFirst()
+            .orElseThrow();
+    Link up = cluster.books(hub).links().get(parent);
+    long sent = up.sent();
+    long received = up.received();
+    int answers = trail.answersFrom(hub);
+    return () -> {
+      Link down = cluster.books(parent).links().get(hub);
+      return trail.answersFrom(hub) == answers
+          && down.received() <= sent
+          && down.acknowledged() <= received;
     };
   }
 

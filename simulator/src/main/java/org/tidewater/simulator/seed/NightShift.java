@@ -1,5 +1,6 @@
 package org.tidewater.simulator.seed;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
 import static java.util.function.Predicate.not;
 
@@ -62,6 +63,7 @@ final class NightShift {
   private final boolean handsLegsDown;
 
   private final Map<LedgerName, Integer> waitedMillis = new HashMap<>();
+  private final Map<LedgerName, Integer> silentMillis = new HashMap<>();
   private final Set<Alarm> expected = EnumSet.copyOf(EXPECTED);
   private Runnable chore = () -> {};
 
@@ -112,7 +114,8 @@ final class NightShift {
         switch (recovery.stage()) {
           case SERVING -> {
             waitedMillis.remove(leader.name());
-            yield recovery.standingAlarms().containsKey(Alarm.CHILD_AHEAD);
+            yield recovery.standingAlarms().containsKey(Alarm.CHILD_AHEAD)
+                || hasLongKeptSilent(books);
           }
           case HALTED -> {
             leader.acceptLoss();
@@ -130,6 +133,18 @@ final class NightShift {
           .filter(child -> recovery.whyNotExcusable(child) == null && !recovery.isExcused(child))
           .forEach(leader::excuse);
     }
+  }
+
+  /** Whether it has restarted, and so gives no records to a parent that has been rebuilt since. */
+  private boolean hasLongKeptSilent(LedgerReader books) {
+    LedgerName name = books.config().name();
+    boolean isSilent =
+        books.config().neighbours().stream()
+            .filter(books.recovery()::isUnheard)
+            .flatMap(parent -> cluster.leader(parent).flatMap(one -> one.replica(parent)).stream())
+            .anyMatch(parent -> parent.inspect().rebuild().isAbsent(name));
+    silentMillis.compute(name, (_, so) -> isSilent ? requireNonNullElse(so, 0) + POLL_MILLIS : null);
+    return silentMillis.getOrDefault(name, 0) > LIMIT_MILLIS / 2;
   }
 
   /** Books that have given work up must be closed until their operator opens them. */

@@ -168,6 +168,8 @@ final class ShortTrades {
     dice.shuffled(sides().filter(side -> trail.epochOf(side.ledger()) != 0).toList())
         .forEach(this::claim);
     operators.attendTo(trail::isAnswered);
+    // A claim is answered with its first part, and each later one may need a ruling too.
+    operators.finish();
     operators.demandEmptySuspense(_ -> false);
     operators.demandNothingHeld();
     operators.clearAlarms();
