@@ -136,7 +136,8 @@ class Loss:
         await asyncio.gather(*map(send, self._market.random.sample(writes, len(writes))))
 
     async def _claim(self, side: Side) -> None:
-        self._hear(await side.client.insist("claim", "claims", side.request))
+        """No desk here uses a ticket or a common id twice."""
+        self._hear(await side.client.insist("claim", "claims", side.request, {"certain": "true"}))
 
     async def _instruct_anew(self, lost: list[str]) -> None:
         struck = [deal for deal in self._deals if {deal.first.client.ledger, deal.second.client.ledger} & set(lost)]

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
@@ -65,7 +64,8 @@ class ClaimTest extends LostSpanFixture {
     net.pass(120_000);
     lose(lost);
 
-    assertThat(claim(right)).isEqualTo(new Result.Accepted(lookUp(right), true));
+    Result first = lost.equals("beta") ? claim(right) : claimAsCertain("beta", right);
+    assertThat(first).isEqualTo(new Result.Accepted(lookUp(right), true));
     assertThat(claim(right)).isEqualTo(new Result.Accepted(lookUp(right), false));
     net.restoreTwin("beta");
     if (firstIsInTheBackup) {
@@ -140,13 +140,17 @@ class ClaimTest extends LostSpanFixture {
     assertThat(holdings()).containsExactly(0L, 40L, 600L);
   }
 
-  @Test
-  @ExpectedToFail(value = "first-claim-takes-legs", withExceptions = AssertionError.class)
-  void norIfItsBankIsLostWithIt() {
-    List<Command.Instruct> tries = cancelAndReplace(true, false);
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void norIfItsBankIsLostWithIt(boolean byTicket, boolean firstIsInTheBackup) {
+    List<Command.Instruct> tries = cancelAndReplace(byTicket, firstIsInTheBackup);
+    HashLock hash = lookUp(tries.getLast()).hash();
     lose("beta bank2");
 
-    tries.forEach(this::claim);
+    assertThat(tries).map(this::claim).containsOnly(refused(Refusal.MAY_BE_ANOTHERS));
+    send(new Clearing.Allocate(hash, SHARE, OTHER));
+    assertThat(claim(tries.getFirst())).isEqualTo(refused(Refusal.MAY_BE_ANOTHERS));
+    assertSettled(claim(tries.getLast()));
 
     assertThat(holdings()).containsExactly(0L, 40L, 600L);
   }

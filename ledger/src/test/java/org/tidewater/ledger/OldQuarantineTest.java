@@ -95,7 +95,7 @@ class OldQuarantineTest {
   private void assertThatTheLegsCanBeClaimed() {
     assertThat(beta().rebuild().suspense().size()).isEqualTo(4);
     for (String settled : List.of("right", "unsent")) {
-      RebuildFixture.assertSettled(net.apply("beta", new Command.Claim(sent.get(settled))));
+      RebuildFixture.assertSettled(net.apply("beta", new Command.Claim(sent.get(settled), true)));
     }
     net.restoreTwin("beta");
 

@@ -107,20 +107,29 @@ abstract class RebuildFixture {
     return payment;
   }
 
+  /** As its desk does, which knows that it has used the ticket only once. */
   Result claim(Handle purchase) {
-    return claim(
+    return claimAsCertain(
         purchase.ledger,
         new Command.Instruct(CLIENT, purchase.first.reference(), purchase.first.order(), null));
   }
 
-  /** Claims it again once the parents have had time to answer, if they had to be asked. */
   Result claim(String ledger, Command.Instruct request) {
-    Result result = net.apply(ledger, new Command.Claim(request));
+    return claim(ledger, new Command.Claim(request));
+  }
+
+  Result claimAsCertain(String ledger, Command.Instruct request) {
+    return claim(ledger, new Command.Claim(request, true));
+  }
+
+  /** Claims it again once the parents have had time to answer, if they had to be asked. */
+  private Result claim(String ledger, Command.Claim claim) {
+    Result result = net.apply(ledger, claim);
     if (!result.equals(refused(Refusal.STILL_SOUGHT))) {
       return result;
     }
     net.run();
-    return net.apply(ledger, new Command.Claim(request));
+    return net.apply(ledger, claim);
   }
 
   /** As in books that 0.4.0 began. The section's one byte follows its tag and its length. */

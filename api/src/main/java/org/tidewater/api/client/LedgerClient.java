@@ -1,5 +1,6 @@
 package org.tidewater.api.client;
 
+import org.tidewater.api.json.Wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
@@ -123,6 +124,11 @@ public final class LedgerClient implements AutoCloseable {
    */
   public CompletableFuture<Receipt> claim(InstructionRequest old) {
     return post("claims", old, RECEIPT);
+  }
+
+  /** The same, with your word that no other instruction settled under its ticket or common id. */
+  public CompletableFuture<Receipt> claimAsCertain(InstructionRequest old) {
+    return post(new Query("claims").with(Wire.CERTAIN, true).toString(), old, RECEIPT);
   }
 
   public CompletableFuture<List<ItemResult<Receipt>>> claim(List<InstructionRequest> old) {

@@ -75,6 +75,9 @@ public final class Wire {
   /** With new instructions: {@link WhoAmI#lastRefusal}, as read before they were first sent. */
   public static final String AFTER_REFUSAL = "after_refusal";
 
+  /** With claims: that no other instruction can have settled under the ticket or the common id. */
+  public static final String CERTAIN = "certain";
+
   /** With a batch of moves, issues or redemptions: the reference that they wait for. */
   public static final String AFTER = "after";
 

@@ -1,5 +1,8 @@
 package org.tidewater.cli.client;
 
+import org.tidewater.api.json.Wire;
+import picocli.CommandLine.Option;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.tidewater.api.client.FileClient;
@@ -19,6 +22,20 @@ import picocli.CommandLine.Command;
       "If some of the first still wait for a neighbour, go on with all that shares no ticket or common id with them."
     })
 public final class ClaimCommand extends InstructCommand {
+  static final String CERTAIN = "--certain";
+
+  @Option(
+      names = CERTAIN,
+      order = AFTER_TERMS,
+      description =
+          "Your word that no other instruction settled under the same ticket or common id, as when you were told that these had settled.")
+  private boolean isCertain;
+
+  @Override
+  boolean isCertain() {
+    return isCertain;
+  }
+
   @Override
   boolean claims() {
     return true;
@@ -26,7 +43,11 @@ public final class ClaimCommand extends InstructCommand {
 
   @Override
   CompletableFuture<Answer> offer(FileClient files, byte[] file, Map<String, String> parameters) {
-    return files.claim(file, parameters);
+    Map<String, String> all = new HashMap<>(parameters);
+    if (isCertain) {
+      all.put(Wire.CERTAIN, "true");
+    }
+    return files.claim(file, all);
   }
 
   /** An old file has rows that never settled, and they are no failure of the claim. */

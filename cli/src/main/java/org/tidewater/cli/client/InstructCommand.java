@@ -75,7 +75,8 @@ public sealed class InstructCommand extends SettlingCommand permits ClaimCommand
       String name = option.longestName();
       if (!LEDGER_OPTIONS.contains(name)
           && !FileOptions.NAMES.contains(name)
-          && !name.equals("--by-name")) {
+          && !name.equals("--by-name")
+          && !name.equals(ClaimCommand.CERTAIN)) {
         refuseIdle("on a FILE, whose rows have their own terms", name);
       }
     }

@@ -49,6 +49,11 @@ abstract class SettlingCommand extends InstructingCommand {
     return false;
   }
 
+  /** Whether such a claim bears its sender's word that it has no rival. */
+  boolean isCertain() {
+    return false;
+  }
+
   @Override
   protected final boolean worksInAnyEpoch() {
     return claims();
@@ -76,7 +81,7 @@ abstract class SettlingCommand extends InstructingCommand {
           hasImpliedDeadline
               || (request.deadline() != null && RelativeDeadline.parse(request.deadline()) == null),
           "a claim needs --deadline as the date and time that was first sent, and not from now");
-      return follow(client, report(client.claim(request)));
+      return follow(client, report(isCertain() ? client.claimAsCertain(request) : client.claim(request)));
     } else if (hasImpliedDeadline) {
       return follow(client, report(client.instructAfresh(() -> request)));
     }

@@ -131,7 +131,9 @@ public final class AfterLoss {
             "have the desks claim what had settled. Legs in suspense: " + left.legCount() + ".")
         .say("First open again any account, and add again any card, of the lost span.")
         .say(
-            "Each desk claims its old requests unchanged: first those that it was told had settled, then those with no outcome.")
+            "Each desk claims its old requests unchanged. First those that it was told had settled:")
+        .run("tidewater claim --profile PROFILE --certain FILE")
+        .say("Then those with no outcome:")
         .run("tidewater claim --profile PROFILE FILE");
   }
 

@@ -54,7 +54,7 @@ public final class AccessCheck {
       case Command.Open open -> check(grant.subtree(), open.account(), Field.ACCOUNT);
       case Command.Instruct instruct ->
           instruct.client().equals(grant.client()) ? check(grant, instruct) : FORBIDDEN;
-      case Command.Claim(var instruct) ->
+      case Command.Claim(var instruct, _) ->
           instruct.client().equals(grant.client()) ? check(grant, instruct.order()) : FORBIDDEN;
       case Command.Invalid item -> item.client().equals(grant.client()) ? null : FORBIDDEN;
       case Command.TurnedAway item -> item.client().equals(grant.client()) ? null : FORBIDDEN;

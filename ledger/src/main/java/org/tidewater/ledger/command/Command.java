@@ -117,8 +117,14 @@ public sealed interface Command {
    * nothing else.
    *
    * @param request as it was sent then
+   * @param isCertain the sender's word that no other instruction can have settled under its ticket
+   *     or its common id
    */
-  record Claim(Instruct request) implements Request {}
+  record Claim(Instruct request, boolean isCertain) implements Request {
+    public Claim(Instruct request) {
+      this(request, false);
+    }
+  }
 
   /**
    * A write from a sender who knows the books of this epoch. One that is not wrapped in this is of

@@ -41,7 +41,7 @@ public final class CommandCodec {
           out.writeLong(instruct.afterRefusal());
         }
       }
-      case Command.Claim claim -> write(claim.request(), out.writeByte(CLAIM));
+      case Command.Claim claim -> write(claim.request(), out.writeByte(CLAIM).writeBoolean(claim.isCertain()));
       case Command.InEpoch sent ->
           write(sent.request(), out.writeByte(IN_EPOCH).writeLong(sent.epoch()));
       case Command.InOrder list -> {
@@ -159,9 +159,9 @@ public final class CommandCodec {
     throw new MalformedException("only a request has an epoch");
   }
 
-  private static Command readClaim(int form, ByteReader in) {
+  private static Command readClaim(boolean isCertain, int form, ByteReader in) {
     return switch (form) {
-      case 2, 8, TAGGED, AFTER_REFUSAL -> new Command.Claim(readInstruct(form, in));
+      case 2, 8, TAGGED, AFTER_REFUSAL -> new Command.Claim(readInstruct(form, in), isCertain);
       default -> throw new MalformedException("only an instruction is claimed");
     };
   }
@@ -197,7 +197,7 @@ public final class CommandCodec {
     return switch (tag) {
       case 1 -> new Command.Open(AccountPath.read(in));
       case 2, 8, TAGGED, AFTER_REFUSAL -> readInstruct(tag, in);
-      case CLAIM -> readClaim(in.readByte(), in);
+      case CLAIM -> readClaim(in.readBoolean(), in.readByte(), in);
       case 11 ->
           new Command.InOrder(in.readInt(), ClientId.read(in), in.readNullable(Reference::read));
       case 13 -> new Command.Invalid(ClientId.read(in), Reference.read(in));

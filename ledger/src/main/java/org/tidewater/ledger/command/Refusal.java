@@ -212,6 +212,8 @@ public enum Refusal {
       "this ledger no longer keeps outcomes as old as this one's, so it cannot say whether this settled; look in your statements, and do not instruct it anew until you know"),
   REALLOCATED_SINCE(
       "this settled after a later reallocation, which the books have lost; claim it with its last accounts and that reallocation's number"),
+  MAY_BE_ANOTHERS(
+      "this ticket or common id has settled, but no ledger still knows for which instruction; if no other can have had it, claim this as certain, and otherwise have the operator allocate its legs; do not instruct it anew"),
   ALREADY_CLAIMED("another instruction has the settlement under this ticket or these terms"),
   /** Worth retrying. */
   STILL_SOUGHT(

@@ -60,7 +60,7 @@ public record Dispatch(
     return switch (request) {
       case Command.Open open -> open(open.account());
       case Command.Instruct instruct -> intake.instruct(claims.marked(instruct));
-      case Command.Claim claim -> claims.claim(claim.request());
+      case Command.Claim claim -> claims.claim(claim);
       case Command.Invalid _ -> new Result.Refused(Refusal.INVALID_ITEM, Field.NONE);
       case Command.TurnedAway refused -> remember(refused);
       case Command.UseUp used -> refusals.note(used);

@@ -7,7 +7,7 @@ import org.tidewater.ledger.command.Result;
 /** Recovery, as the requests that it may concern see it. */
 public interface OldClaims {
   /** Answers a request from before a loss. */
-  Result claim(Command.Instruct sent);
+  Result claim(Command.Claim claim);
 
   /** A new instruction must not repeat a settlement that nobody has claimed. */
   Optional<Result.Refused> checkNew(Command.Instruct request);

@@ -43,14 +43,14 @@ public record Claims(
     implements OldClaims {
 
   @Override
-  public Result claim(Command.Instruct sent) {
-    Command.Instruct request = marked(sent);
+  public Result claim(Command.Claim claim) {
+    Command.Instruct request = marked(claim.request());
     Order order = request.order();
     InstructionRow open = table.find(request.client(), request.reference());
     Instruction known = references.lookUp(request.client(), request.reference(), Abridgement.NONE);
     boolean isSame = known != null && known.order().isRepeatedBy(order);
     if (isSame && open != null && open.predatesLoss() && !open.hasRecord()) {
-      return claimOpen(open, request);
+      return claimOpen(open, request, claim.isCertain());
     }
     boolean hasItsTerms = known != null && Reallocation.sharesTerms(known.order(), order);
     boolean isLater =
@@ -64,12 +64,13 @@ public record Claims(
                 ? known.status() == Status.LOST && (isSame || isLater)
                 : open.predatesLoss() && !open.hasRecord() && isLater);
     if (mayHaveSettled && order instanceof Order.Settle settle) {
-      Result result = claimNew(request, settle, open);
+      Result result = claimNew(request, settle, open, claim.isCertain());
       boolean staysLost =
           isSame
               && result instanceof Result.Refused no
               && !no.reason().putsOff()
-              && no.reason() != Refusal.HALF_FOUND;
+              && no.reason() != Refusal.HALF_FOUND
+              && no.reason() != Refusal.MAY_BE_ANOTHERS;
       return known != null && staysLost ? new Result.Accepted(known, false) : result;
     } else if (known != null
         && hasItsTerms
@@ -87,12 +88,14 @@ public record Claims(
         : new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
   }
 
-  private Result claimOpen(InstructionRow row, Command.Instruct request) {
+  private Result claimOpen(InstructionRow row, Command.Instruct request, boolean isCertain) {
     Traces.Trace trace = traces.seek(OldRequest.of(row));
     if (context.isFrozen()) {
       return refuse(Refusal.FROZEN);
     } else if (trace instanceof Traces.Legs found && found.isWhole()) {
-      return book(row, found, request);
+      return found.mayBeAnothers() && !isCertain
+          ? refuse(Refusal.MAY_BE_ANOTHERS)
+          : book(row, found, request);
     }
     driver.advance(row);
     return table.find(request.client(), request.reference()) == null
@@ -102,7 +105,7 @@ public record Claims(
 
   /** {@code replaced} is the version that the books have open, if this is a later one. */
   private Result claimNew(
-      Command.Instruct request, Order.Settle order, @Nullable InstructionRow replaced) {
+      Command.Instruct request, Order.Settle order, @Nullable InstructionRow replaced, boolean isCertain) {
     Optional<Result.Refused> unfit = vetting.checkClaim(request, order);
     if (unfit.isPresent()) {
       return unfit.get();
@@ -118,6 +121,9 @@ public record Claims(
       trace = traces.seek(old);
     }
     if (trace instanceof Traces.Legs found && found.isWhole()) {
+      if (found.mayBeAnothers() && !isCertain) {
+        return refuse(Refusal.MAY_BE_ANOTHERS);
+      }
       archive.seed(request.entropy());
       if (replaced != null) {
         // As when it was amended, that version ends with no outcome.

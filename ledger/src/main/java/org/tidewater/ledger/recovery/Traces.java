@@ -50,10 +50,11 @@ public record Traces(
    *
    * @param isWhole false if one is missing, which may be in a parent's suspense
    * @param isItsOwn false if another instruction may have had its ticket or its guess
+   * @param mayBeAnothers if so, whether no neighbour has kept the code that would tell
    * @param isPart whether they are those of a part, which was found by its mark
    */
   record Legs(
-      HashLock hash, List<Settlement> legs, boolean isWhole, boolean isItsOwn, boolean isPart)
+      HashLock hash, List<Settlement> legs, boolean isWhole, boolean isItsOwn, boolean mayBeAnothers, boolean isPart)
       implements Trace {}
 
   /** Its reference has settled with other terms. */
@@ -166,7 +167,7 @@ public record Traces(
       return new OtherAccounts(hash);
     }
     long sides = legs.stream().map(Settlement::direction).distinct().count();
-    return new Legs(hash, legs, sides == old.lacking().size(), isItsOwn, old.isPart());
+    return new Legs(hash, legs, sides == old.lacking().size(), isItsOwn, !isItsOwn && reallocation.isEmpty(), old.isPart());
   }
 
   /**

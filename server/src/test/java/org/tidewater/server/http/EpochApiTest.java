@@ -95,6 +95,9 @@ class EpochApiTest {
     assertThat(ApiRig.code(first(current.claim(List.of(receipt("new"))))))
         .isEqualTo(ErrorCode.NOT_FOUND);
     assertThat(current.files().claim(file, Map.of()).join().notFound()).isEqualTo(1);
+    assertThat(ApiRig.code(current.claimAsCertain(receipt("new")))).isEqualTo(ErrorCode.NOT_FOUND);
+    assertThat(current.files().claim(file, Map.of("certain", "true")).join().notFound())
+        .isEqualTo(1);
     assertThat(current.claim(receipt("known")).join().created()).isFalse();
 
     assertThat(current.credentials().whoAmI().join().loss()).isNull();

@@ -1,5 +1,6 @@
 package org.tidewater.simulator.seed;
 
+import org.tidewater.ledger.command.Refusal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -93,6 +94,10 @@ final class Claims {
         trail.tell(paper, outcome);
       }
     }
+    // The runbook says to leave these out. Like any other answer, theirs is judged at the end.
+    own.stream()
+        .filter(one -> trail.told(one) == Status.CANCELLED)
+        .forEach(one -> trail.write(ledger, new Command.Claim(one.request()), _ -> {}));
     claimInOrder(
         new ArrayList<>(own.stream().filter(one -> trail.told(one) == Status.SETTLED).toList()),
         new ArrayList<>(own.stream().filter(one -> trail.told(one) == null).toList()));
@@ -138,10 +143,20 @@ final class Claims {
   }
 
   private void claim(Paper paper, Runnable then) {
+    claim(paper, trail.told(paper) == Status.SETTLED, then);
+  }
+
+  private void claim(Paper paper, boolean isCertain, Runnable then) {
     trail.write(
         paper.ledger(),
-        new Command.Claim(paper.request()),
+        new Command.Claim(paper.request(), isCertain),
         result -> {
+          if (!isCertain
+              && result instanceof Result.Refused refused
+              && refused.reason() == Refusal.MAY_BE_ANOTHERS) {
+            claimIfCertain(paper, then);
+            return;
+          }
           Status outcome = outcomeIn(paper, result);
           if (outcome == null) {
             trail.later(() -> claim(paper, then));
@@ -155,6 +170,16 @@ final class Claims {
           trail.tell(paper, outcome);
           then.run();
         });
+  }
+
+  /** Its desk finds out from its own records whether it had given this one up. */
+  private void claimIfCertain(Paper paper, Runnable then) {
+    if (outcomesAtTheBlow.getOrDefault(paper, Status.SETTLED) == Status.SETTLED) {
+      claim(paper, true, then);
+    } else {
+      trail.tell(paper, Status.LOST);
+      then.run();
+    }
   }
 
   /** Null if the desk is to ask again. */

@@ -383,7 +383,7 @@ final class ShortTrades {
   private void claim(Paper side) {
     trail.write(
         side.ledger(),
-        new Command.Claim(side.request()),
+        new Command.Claim(side.request(), /* isCertain= */ true),
         result -> {
           if (result instanceof Result.Accepted(_, boolean isNew)) {
             if (isNew) {

@@ -259,7 +259,10 @@ public enum Endpoint {
   public List<String> parameters() {
     return switch (this) {
       case INSTRUCT -> List.of(Wire.AFTER_REFUSAL, "priority_revision");
-      case INSTRUCT_BATCH, CLAIM, CLAIM_BATCH -> List.of(Wire.AFTER_REFUSAL);
+      case INSTRUCT_BATCH -> List.of(Wire.AFTER_REFUSAL);
+      case CLAIM, CLAIM_BATCH -> List.of(Wire.AFTER_REFUSAL, Wire.CERTAIN);
+      case CLAIM_FILE ->
+          Stream.concat(UPLOAD.parameters().stream(), Stream.of(Wire.CERTAIN)).toList();
       case ADD_CARD, ADD_CARDS, REVOKE_CARDS, ROTATE_CARD, RETIRE_CARDS ->
           List.of(Wire.AFTER_REFUSAL);
       case MOVE_BATCH, ISSUE_BATCH, REDEEM_BATCH -> List.of(Wire.AFTER);
@@ -309,7 +312,7 @@ public enum Endpoint {
       case BALANCE_TREE -> List.of("account", "asset", "open", "cursor", "limit", "consistency");
       case BALANCES ->
           List.of("account", "asset", "tree", "levels", "cursor", "limit", "all", "consistency");
-      case UPLOAD, CLAIM_FILE ->
+      case UPLOAD ->
           List.of(
               "dry_run",
               "format",

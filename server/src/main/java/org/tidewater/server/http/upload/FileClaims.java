@@ -70,8 +70,8 @@ final class FileClaims {
     return rows;
   }
 
-  Command.Request of(InstructionRow row) {
+  Command.Request of(InstructionRow row, boolean isCertain) {
     return new Command.Claim(
-        row.pool() == null ? commands.apply(row) : requireNonNull(blocksByRow.get(row.number())));
+        row.pool() == null ? commands.apply(row) : requireNonNull(blocksByRow.get(row.number())), isCertain);
   }
 }

@@ -237,7 +237,7 @@ public final class Upload implements Body {
             : null;
     List<InstructionRow> sent = claims == null ? rows : claims.rows();
     Function<InstructionRow, Command.Request> requests =
-        claims == null ? commands::apply : claims::of;
+        claims == null ? commands::apply : row -> claims.of(row, request.flag(Wire.CERTAIN));
     FileAnswers answers = dryRun ? steps.rehearse(sent, requests) : steps.carryOut(sent, requests);
     answers.write(format, out, new PublishedMarket(caller.rulebook()));
     return new DefaultHttpHeaders()

@@ -55,10 +55,12 @@ public final class Writes {
       new Write<>(
           InstructionRequest.class,
           longBatches,
-          request ->
-              instructions
-                  .commands(request)
-                  .andThen(old -> new Command.Claim((Command.Instruct) old)));
+          request -> {
+            boolean isCertain = request.flag(Wire.CERTAIN);
+            return instructions
+                .commands(request)
+                .andThen(old -> new Command.Claim((Command.Instruct) old, isCertain));
+          });
   public final Write<MoveRequest> moves =
       instructing(
           MoveRequest.class,
