@@ -363,7 +363,7 @@ class LostInstructionsTest extends LostSpanFixture {
     net.apply("beta", new Rebuilding.Begin(net.nowMillis, List.of()));
     askAgain(List.of("beta", "bank2", "cust2"));
 
-    assertSettled(claim(purchase));
+    assertSettled(claimAsCertain("beta", purchase));
     assertThat(holdings()).containsExactly(40L, 0L, 600L);
   }
 
