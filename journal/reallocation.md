@@ -32,6 +32,6 @@ We first thought of skipping the pause once the latest credit is a minute old. W
 
 ## What is left
 
-- A rebuild books an open instruction that had settled to the accounts that the backup has. Nothing outside can say that they had changed. The desk learns of it when it claims, and moves the difference.
+- After a loss, the version that is claimed takes the legs, unless its lock's code shows a later one. See [that bug](bugs/lost-reallocation-books-old-accounts.md).
 - A rejection stops the trade, as for any instruction. Keeping the old accounts in force until an approval would be kinder, and needs a proposal that is neither a move nor a hold.
 - sese.030 has no element for an account. sese.038 has, and we have no schema for it, so a sese.023 carries the number in its notes.

@@ -32,15 +32,22 @@ That costs 14 bytes in each such posting. In memory it takes the place of the fl
 | A keyed digest, as a secret's mark has | Two rounds of SHA-256 for each lock. The mask already hides the code |
 | An operator rules on rivals, as in the [quarantine](../quarantine.md) | It costs each honest claim a wait |
 
-## What is left
+## Where nobody has the code
 
-The first claim still takes the legs if nobody has the code: the parent that saw the lock lost the same span and was rebuilt without the institution's sound books, or the lock was made by 0.5.0.
+The code is gone if the parent that saw the lock lost the same span, or if 0.5.0 made the lock. There the first claim still took the legs.
 
-No mark can close that. One that is kept so many hops up is erased by a loss of one more ledger. Only the secret and the cut-off reach every witness, and the taker chooses neither: a ticket's secret is older than the taker, and after READY the cash root picks the cut-off.
-The two histories then leave the same bytes at every ledger, and only the desk knows which purchase it cancelled. Its claim is its word, as an allocation by the operator would be.
+No mark can close that. One that is kept so many hops up is erased by a loss of one more ledger. Only the secret and the cut-off reach every witness, and the taker chooses neither. So a history in which purchase A settles, and one in which A is cancelled and B settles, leave the same bytes at every ledger. We took that for a proof that no fix exists. But the ledger need not answer as if it knew.
 
-So this has no fix. Take two histories in which the institution and that parent lose the same span. In one, purchase A settles. In the other, A is cancelled and B settles under the same ticket. After the loss every ledger holds the same bytes in both, and A's claim is the same request. It must get the same answer: `settled` is wrong in the second history, and a refusal is wrong in the first. An answer of "unknown" only moves the choice to an operator, who must ask the same desk.
+Such a claim is now refused. It succeeds once an operator has allocated a leg to one of its accounts, or if it is sent as `certain`, which is the sender's word that it has no rival.
+
+| Option | Verdict |
+|---|---|
+| Refuse the second use of a ticket | Two desks may not learn of each other's use, and a refused instruction leaves no use to find. So rivals would remain |
+| Only the operator's allocation | The ledger cannot tell which claims have a rival, so after a wide loss every purchase would be allocated by hand. A block cannot be allocated at all, since that takes one account |
+| **That, or the desk's word** | A desk that was told that an instruction had settled knows. The few that had no outcome go to the operator |
+
+It costs a second request for a program that does not send `certain`, and only where the code is gone.
 
 ## Tests
 
-`ClaimTest.norDoesItIfItIsClaimedFirst`, `norIfItsOwnLedgerDecidedTheTrade`, `norOnceItsBankHasBeenRebuiltFromIt` and `norIfItsBankIsLostBetweenTwoLossesOfItsOwn`. `norIfItsBankIsLostWithIt` is expected to fail.
+`ClaimTest.norDoesItIfItIsClaimedFirst`, `norIfItsOwnLedgerDecidedTheTrade`, `norOnceItsBankHasBeenRebuiltFromIt`, `norIfItsBankIsLostBetweenTwoLossesOfItsOwn` and `norIfItsBankIsLostWithIt`. The simulator's desks now claim their cancelled instructions first.

@@ -237,17 +237,30 @@ class LostInstructionsTest extends LostSpanFixture {
         .containsExactly("C");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"beta", "beta bank2 cust2"})
-  void oneWithItsOwnMarkSettlesWithNoClaim(String lost) {
+  @Test
+  void oneWithItsOwnMarkSettlesWithNoClaim() {
+    Command.Instruct purchase = loseAPurchaseThatTheBackupHasOpen("beta");
+
+    assertThat(statusOf(purchase)).isEqualTo(Status.SETTLED);
+    assertThat(holdings()).containsExactly(0L, 40L, 600L);
+  }
+
+  @Test
+  void butNotIfNoParentCanShowThatItKeptItsAccounts() {
+    Command.Instruct purchase = loseAPurchaseThatTheBackupHasOpen("beta bank2 cust2");
+
+    assertThat(beta().oldInstructions().unclaimed()).isEqualTo(1);
+    assertSettled(claim(purchase));
+    assertThat(holdings()).containsExactly(0L, 40L, 600L);
+  }
+
+  private Command.Instruct loseAPurchaseThatTheBackupHasOpen(String lost) {
     Command.Instruct purchase = instruct("one", byName(Side.RECEIVE, OTHER, null));
     backUp();
     net.instruct("alpha", byName(Side.DELIVER, MAIN, null));
     net.pass(10_000);
     lose(lost);
-
-    assertThat(statusOf(purchase)).isEqualTo(Status.SETTLED);
-    assertThat(holdings()).containsExactly(0L, 40L, 600L);
+    return purchase;
   }
 
   @Test

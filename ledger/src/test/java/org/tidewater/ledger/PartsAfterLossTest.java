@@ -127,7 +127,8 @@ class PartsAfterLossTest extends LostSpanFixture {
     rebuildTogether(lost);
     for (String ledger : List.of("alpha", "beta")) {
       net.restoreTwin(ledger);
-      if (lost.contains(ledger) && stateAt(ledger) == null) {
+      // With its parents lost too, only a claim says that it has kept its accounts.
+      if (lost.contains(ledger) && (stateAt(ledger) == null || ledgers.contains("cust"))) {
         assertThat(claim(ledger, sideAt(ledger))).isInstanceOf(Result.Accepted.class);
       }
       net.restoreTwin(ledger);

@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.junit.jupiter.api.Test;
 import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
@@ -99,10 +100,40 @@ class RebuildReallocationTest extends RebuildFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void ifItsCustodianIsLostWithItTheClaimSaysThatTheReallocationIsLost(boolean isByName) {
+  void soDoThoseWhoseCustodianWasLostWithThem(boolean isByName) {
     trade(isByName, true);
     rebuildTogether(List.of("alpha", "cust1"));
     goOn("alpha");
+
+    assertThatOnlyTheLastAccountsAreBooked();
+  }
+
+  /** It has made no lock, so no parent has a code of its. */
+  @Test
+  void soDoThoseThatHadOnlyTheFirstVersionOfAReceipt() {
+    Order.Settle receipt =
+        new Order.Settle(
+            Side.RECEIVE, null, Split.of(EURO, new Amount(50), EMPTY), net.in(60_000), Scope.NETWORK, 0, null);
+    first = new Command.Instruct(CLIENT, new Reference("receipt"), receipt, net.drawSecret());
+    second = first.with(Reallocation.of(receipt, 1, null, split(EURO, 50)));
+    Handle receiver = net.new Handle("alpha", net.apply("alpha", first));
+    backUp();
+    net.apply("alpha", second);
+    net.buy("beta", receiver);
+    net.run();
+    rebuild("alpha");
+
+    assertSettled(claim("alpha", second));
+    assertThat(net.holding("alpha", MAIN, EURO).balance().units()).isEqualTo(50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ifTheFirstHasTakenTheLegsThereTheLastIsToldSo(boolean isByName) {
+    trade(isByName, true);
+    rebuildTogether(List.of("alpha", "cust1"));
+    goOn("alpha");
+    assertSettled(claim("alpha", first));
 
     assertThat(claim("alpha", second)).isEqualTo(refused(Refusal.REALLOCATION_LOST));
 

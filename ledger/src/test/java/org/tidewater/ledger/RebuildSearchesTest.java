@@ -73,7 +73,7 @@ class RebuildSearchesTest extends RebuildFixture {
     net.restoreTwin("alpha");
 
     net.release();
-    assertThat(sale.status()).isEqualTo(Status.SETTLED);
+    assertSettled(claim(sale));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.recovery;
 
+import org.tidewater.ledger.corporate.OwnInstructions;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -264,14 +265,14 @@ public final class LostWork implements OldWork {
   private boolean resolve(InstructionRow row) {
     OldRequest old = OldRequest.of(row);
     Traces.Trace trace = traces.seek(old);
-    if (trace instanceof Traces.Legs found && found.isItsOwn() && found.isWhole()) {
+    if (trace instanceof Traces.Legs found && found.isItsOwn() && found.isWhole() && knowsItsAccounts(row, old, found)) {
       book(row, found);
       return !row.lacksALeg() || resolve(row);
     }
     row.setAwaitsClaim(
         switch (trace) {
           case Traces.Legs found ->
-              !found.isItsOwn() && found.legs().stream().anyMatch(traces::isInSuspense);
+              (!found.isItsOwn() || found.isWhole()) && found.legs().stream().anyMatch(traces::isInSuspense);
           case Traces.OtherVersion other ->
               row.isByName() && rebuild.suspense().holds(other.hash());
           case Traces.OtherAccounts _ -> true;
@@ -289,6 +290,16 @@ public final class LostWork implements OldWork {
       traces.forgetSeeks(old);
     }
     return !waits;
+  }
+
+  /** False if it may have been reallocated in the lost span, and nothing here would show that. */
+  private boolean knowsItsAccounts(InstructionRow row, OldRequest old, Traces.Legs found) {
+    return found.hasCode()
+        || row.hasBookedALeg()
+        || row.isInParts()
+        || row.client().equals(OwnInstructions.CLIENT)
+        || found.legs().getFirst().attempt().cutoff().equals(old.lastCutoff())
+        || found.legs().stream().noneMatch(traces::isInSuspense);
   }
 
   /** Gives it all the legs of the whole, or of its next part. It must have no record. */

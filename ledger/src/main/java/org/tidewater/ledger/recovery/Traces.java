@@ -50,12 +50,16 @@ public record Traces(
    *
    * @param isWhole false if one is missing, which may be in a parent's suspense
    * @param isItsOwn false if another instruction may have had its ticket or its guess
-   * @param mayBeAnothers if so, whether no neighbour has kept the code that would tell
+   * @param hasCode whether a neighbour has kept the code of the instruction that locked
    * @param isPart whether they are those of a part, which was found by its mark
    */
   record Legs(
-      HashLock hash, List<Settlement> legs, boolean isWhole, boolean isItsOwn, boolean mayBeAnothers, boolean isPart)
-      implements Trace {}
+      HashLock hash, List<Settlement> legs, boolean isWhole, boolean isItsOwn, boolean hasCode, boolean isPart)
+      implements Trace {
+    boolean mayBeAnothers() {
+      return !isItsOwn && !hasCode;
+    }
+  }
 
   /** Its reference has settled with other terms. */
   record OtherVersion(HashLock hash) implements Trace {}
@@ -167,7 +171,7 @@ public record Traces(
       return new OtherAccounts(hash);
     }
     long sides = legs.stream().map(Settlement::direction).distinct().count();
-    return new Legs(hash, legs, sides == old.lacking().size(), isItsOwn, !isItsOwn && reallocation.isEmpty(), old.isPart());
+    return new Legs(hash, legs, sides == old.lacking().size(), isItsOwn, reallocation.isPresent(), old.isPart());
   }
 
   /**
