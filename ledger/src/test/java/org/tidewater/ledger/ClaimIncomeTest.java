@@ -5,13 +5,13 @@ import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
 
 import org.junit.jupiter.api.Test;
-import org.tidewater.protocol.value.Amount;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reallocation;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Split;
+import org.tidewater.protocol.value.Amount;
 
 class ClaimIncomeTest extends ActionFixture {
   @Test

@@ -6,10 +6,10 @@ import static org.tidewater.ledger.TestNetwork.CLIENT;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
-import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.command.Refusal;
-import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.config.Limits;
+import org.tidewater.protocol.value.SettlementDate;
 
 /** A desk comes days after a rebuild, though outcomes are kept for one. */
 class LateDeskTest extends RebuildFixture {

@@ -1,7 +1,5 @@
 package org.tidewater.ledger;
 
-import org.junit.jupiter.api.Test;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -9,7 +7,9 @@ import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
@@ -113,7 +113,13 @@ class RebuildReallocationTest extends RebuildFixture {
   void soDoThoseThatHadOnlyTheFirstVersionOfAReceipt() {
     Order.Settle receipt =
         new Order.Settle(
-            Side.RECEIVE, null, Split.of(EURO, new Amount(50), EMPTY), net.in(60_000), Scope.NETWORK, 0, null);
+            Side.RECEIVE,
+            null,
+            Split.of(EURO, new Amount(50), EMPTY),
+            net.in(60_000),
+            Scope.NETWORK,
+            0,
+            null);
     first = new Command.Instruct(CLIENT, new Reference("receipt"), receipt, net.drawSecret());
     second = first.with(Reallocation.of(receipt, 1, null, split(EURO, 50)));
     Handle receiver = net.new Handle("alpha", net.apply("alpha", first));

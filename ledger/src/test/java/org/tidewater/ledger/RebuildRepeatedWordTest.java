@@ -5,8 +5,8 @@ import static org.tidewater.ledger.TestNetwork.EURO;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.view.Alarm;
 
 /** Each bank of a chain is heard late, so a lost root hears of one payment from two of them. */
 class RebuildRepeatedWordTest extends RebuildFixture {

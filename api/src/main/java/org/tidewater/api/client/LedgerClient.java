@@ -1,6 +1,5 @@
 package org.tidewater.api.client;
 
-import org.tidewater.api.json.Wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
@@ -28,6 +27,7 @@ import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.ProcessFigures;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.SupplyRequest;
+import org.tidewater.api.json.Wire;
 import tools.jackson.databind.ObjectReader;
 
 /**

@@ -1,9 +1,9 @@
 package org.tidewater.api.json;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest loss that a ledger's operator has accepted.

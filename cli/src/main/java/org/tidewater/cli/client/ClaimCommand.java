@@ -1,13 +1,13 @@
 package org.tidewater.cli.client;
 
-import org.tidewater.api.json.Wire;
-import picocli.CommandLine.Option;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.tidewater.api.client.FileClient;
 import org.tidewater.api.client.FileClient.Answer;
+import org.tidewater.api.json.Wire;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "claim",

@@ -81,7 +81,8 @@ abstract class SettlingCommand extends InstructingCommand {
           hasImpliedDeadline
               || (request.deadline() != null && RelativeDeadline.parse(request.deadline()) == null),
           "a claim needs --deadline as the date and time that was first sent, and not from now");
-      return follow(client, report(isCertain() ? client.claimAsCertain(request) : client.claim(request)));
+      return follow(
+          client, report(isCertain() ? client.claimAsCertain(request) : client.claim(request)));
     } else if (hasImpliedDeadline) {
       return follow(client, report(client.instructAfresh(() -> request)));
     }

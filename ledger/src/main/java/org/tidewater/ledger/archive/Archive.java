@@ -1,7 +1,5 @@
 package org.tidewater.ledger.archive;
 
-import org.tidewater.protocol.value.SettlementDate;
-import org.tidewater.ledger.view.Loss;
 import static java.util.Objects.requireNonNullElse;
 import static org.tidewater.ledger.tape.Series.LASTING;
 import static org.tidewater.ledger.tape.Series.OUTCOMES;
@@ -36,7 +34,9 @@ import org.tidewater.ledger.tape.FrozenTape;
 import org.tidewater.ledger.tape.Series;
 import org.tidewater.ledger.tape.Shelf;
 import org.tidewater.ledger.tape.Tape;
+import org.tidewater.ledger.view.Loss;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 

@@ -41,7 +41,8 @@ public final class CommandCodec {
           out.writeLong(instruct.afterRefusal());
         }
       }
-      case Command.Claim claim -> write(claim.request(), out.writeByte(CLAIM).writeBoolean(claim.isCertain()));
+      case Command.Claim claim ->
+          write(claim.request(), out.writeByte(CLAIM).writeBoolean(claim.isCertain()));
       case Command.InEpoch sent ->
           write(sent.request(), out.writeByte(IN_EPOCH).writeLong(sent.epoch()));
       case Command.InOrder list -> {

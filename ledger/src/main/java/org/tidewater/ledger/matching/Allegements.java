@@ -33,7 +33,12 @@ public final class Allegements {
   private final Predicate<Deadline> hasLapsed;
   private final NearMisses nearMisses;
 
-  Allegements(Counterparties counterparties, Listings listings, Fit fit, Epochs epochs, Predicate<Deadline> hasLapsed) {
+  Allegements(
+      Counterparties counterparties,
+      Listings listings,
+      Fit fit,
+      Epochs epochs,
+      Predicate<Deadline> hasLapsed) {
     this.hasLapsed = hasLapsed;
     this.counterparties = counterparties;
     this.listings = listings;

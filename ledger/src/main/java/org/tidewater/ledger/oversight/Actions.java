@@ -77,7 +77,12 @@ public final class Actions {
               sent.reference().value(),
               "");
       case Command.Claim(var sent, boolean isCertain) ->
-          new Action(actor, Verb.INSTRUCT, sent.client(), sent.reference().value(), isCertain ? "claimed as certain" : "claimed");
+          new Action(
+              actor,
+              Verb.INSTRUCT,
+              sent.client(),
+              sent.reference().value(),
+              isCertain ? "claimed as certain" : "claimed");
       case Command.Cancel cancel -> on(cancel, Verb.CANCEL, "");
       case Control.Hold hold -> on(hold, hold.held() ? Verb.HOLD : Verb.RELEASE, "");
       case Control.Prioritise change -> on(change, Verb.PRIORITISE, change.priority());

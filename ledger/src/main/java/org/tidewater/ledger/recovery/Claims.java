@@ -105,7 +105,10 @@ public record Claims(
 
   /** {@code replaced} is the version that the books have open, if this is a later one. */
   private Result claimNew(
-      Command.Instruct request, Order.Settle order, @Nullable InstructionRow replaced, boolean isCertain) {
+      Command.Instruct request,
+      Order.Settle order,
+      @Nullable InstructionRow replaced,
+      boolean isCertain) {
     Optional<Result.Refused> unfit = vetting.checkClaim(request, order);
     if (unfit.isPresent()) {
       return unfit.get();

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.recovery;
 
-import org.tidewater.ledger.corporate.OwnInstructions;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -24,6 +23,7 @@ import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Sweep;
+import org.tidewater.ledger.corporate.OwnInstructions;
 import org.tidewater.ledger.instruction.Driver;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.InstructionTable;
@@ -265,14 +265,18 @@ public final class LostWork implements OldWork {
   private boolean resolve(InstructionRow row) {
     OldRequest old = OldRequest.of(row);
     Traces.Trace trace = traces.seek(old);
-    if (trace instanceof Traces.Legs found && found.isItsOwn() && found.isWhole() && knowsItsAccounts(row, old, found)) {
+    if (trace instanceof Traces.Legs found
+        && found.isItsOwn()
+        && found.isWhole()
+        && knowsItsAccounts(row, old, found)) {
       book(row, found);
       return !row.lacksALeg() || resolve(row);
     }
     row.setAwaitsClaim(
         switch (trace) {
           case Traces.Legs found ->
-              (!found.isItsOwn() || found.isWhole()) && found.legs().stream().anyMatch(traces::isInSuspense);
+              (!found.isItsOwn() || found.isWhole())
+                  && found.legs().stream().anyMatch(traces::isInSuspense);
           case Traces.OtherVersion other ->
               row.isByName() && rebuild.suspense().holds(other.hash());
           case Traces.OtherAccounts _ -> true;

@@ -1,12 +1,12 @@
 package org.tidewater.ledger.recovery;
 
-import java.util.OptionalInt;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,7 +54,12 @@ public record Traces(
    * @param isPart whether they are those of a part, which was found by its mark
    */
   record Legs(
-      HashLock hash, List<Settlement> legs, boolean isWhole, boolean isItsOwn, boolean hasCode, boolean isPart)
+      HashLock hash,
+      List<Settlement> legs,
+      boolean isWhole,
+      boolean isItsOwn,
+      boolean hasCode,
+      boolean isPart)
       implements Trace {
     boolean mayBeAnothers() {
       return !isItsOwn && !hasCode;
@@ -120,7 +125,9 @@ public record Traces(
             suspense.marks().withVersionOf(Mark.of(offer, 0)).map(hash -> under(hash, old, true)),
             Stream.of(partHere(old.firstPart()), otherVersion(old, offer)),
             naming.guessOf(old.order()).map(hash -> under(hash, old, false)),
-            Stream.of(old.code(), old.firstCode()).flatMap(suspense.marks()::paidBy).map(hash -> byCode(hash, old)))
+            Stream.of(old.code(), old.firstCode())
+                .flatMap(suspense.marks()::paidBy)
+                .map(hash -> byCode(hash, old)))
         .<Trace>flatMap(traces -> traces.filter(Objects::nonNull))
         .findFirst()
         .orElse(null);
@@ -136,7 +143,8 @@ public record Traces(
         .withVersionOf(Mark.of(offerOf(part), 0))
         .map(hash -> under(hash, part, true))
         .filter(Objects::nonNull)
-        .map(found -> part.isBlock() && found instanceof Legs ? new OtherVersion(found.hash()) : found)
+        .map(found ->
+            part.isBlock() && found instanceof Legs ? new OtherVersion(found.hash()) : found)
         .findFirst()
         .orElse(null);
   }
@@ -171,7 +179,13 @@ public record Traces(
       return new OtherAccounts(hash);
     }
     long sides = legs.stream().map(Settlement::direction).distinct().count();
-    return new Legs(hash, legs, sides == old.lacking().size(), isItsOwn, reallocation.isPresent(), old.isPart());
+    return new Legs(
+        hash,
+        legs,
+        sides == old.lacking().size(),
+        isItsOwn,
+        reallocation.isPresent(),
+        old.isPart());
   }
 
   /**

@@ -1,8 +1,8 @@
 package org.tidewater.ledger.seal;
 
-import org.tidewater.ledger.command.Reallocation;
 import java.nio.charset.StandardCharsets;
 import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Reallocation;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.table.Damage;

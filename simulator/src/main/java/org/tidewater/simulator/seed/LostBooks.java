@@ -1,7 +1,5 @@
 package org.tidewater.simulator.seed;
 
-import org.tidewater.ledger.link.Link;
-import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -12,10 +10,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.posting.JournalLines;
 import org.tidewater.ledger.posting.Postings;

@@ -1,7 +1,7 @@
 package org.tidewater.simulator.seed;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.function.Predicate.not;
 
 import java.util.ArrayList;
@@ -143,7 +143,8 @@ final class NightShift {
             .filter(books.recovery()::isUnheard)
             .flatMap(parent -> cluster.leader(parent).flatMap(one -> one.replica(parent)).stream())
             .anyMatch(parent -> parent.inspect().rebuild().isAbsent(name));
-    silentMillis.compute(name, (_, so) -> isSilent ? requireNonNullElse(so, 0) + POLL_MILLIS : null);
+    silentMillis.compute(
+        name, (_, so) -> isSilent ? requireNonNullElse(so, 0) + POLL_MILLIS : null);
     return silentMillis.getOrDefault(name, 0) > LIMIT_MILLIS / 2;
   }
 

@@ -72,6 +72,7 @@ final class FileClaims {
 
   Command.Request of(InstructionRow row, boolean isCertain) {
     return new Command.Claim(
-        row.pool() == null ? commands.apply(row) : requireNonNull(blocksByRow.get(row.number())), isCertain);
+        row.pool() == null ? commands.apply(row) : requireNonNull(blocksByRow.get(row.number())),
+        isCertain);
   }
 }
