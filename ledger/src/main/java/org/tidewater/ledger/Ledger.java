@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.corporate.MarketClaims;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -343,6 +344,11 @@ public final class Ledger implements StateMachine {
   @Override
   public ActionReader corporateActions() {
     return parts.actions.reader();
+  }
+
+  @Override
+  public MarketClaims marketClaims() {
+    return parts.actions.claims();
   }
 
   private BalanceSheet.Positions positions(ToLongFunction<LedgerName> sentToChild) {

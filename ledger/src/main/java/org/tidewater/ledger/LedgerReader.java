@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.corporate.MarketClaims;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -204,6 +205,8 @@ public interface LedgerReader {
   PausePolicies pausePolicies();
 
   ActionReader corporateActions();
+
+  MarketClaims marketClaims();
 
   Pauses.WhenAllShort pausesWhenAllShort(@Nullable AccountPath account);
 

@@ -96,7 +96,7 @@ final class Parts {
             rebuild,
             own ->
                 new CorporateActions(
-                    context, book, links, trees::holdersOfSecurities, rebuild, own));
+                    context, book, archive, links, trees::holdersOfSecurities, rebuild, own));
     actions = parties.actions();
     context.heed(actions);
     reception = parties.reception();
@@ -179,7 +179,7 @@ final class Parts {
             journal.sections(),
             List.of(context.seals().ticketMarks(), suspense.section(), lostWork.section()),
             rebuild.sections(),
-            List.of(reception.pools().section(), parties.feeds().section(), actions.section()))
+            List.of(reception.pools().section(), parties.feeds().section(), actions.section(), actions.claims().section()))
         .flatMap(List::stream)
         .toList();
   }

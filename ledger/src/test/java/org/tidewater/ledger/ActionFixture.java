@@ -5,6 +5,8 @@ import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.view.MarketClaim;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -165,6 +167,15 @@ abstract class ActionFixture extends RebuildFixture {
 
   List<ActionView.Entitlement> entitlements(String ledger) {
     return net.ledgers.get(ledger).corporateActions().entitlements(ID, null, null, 100).rows();
+  }
+
+  List<MarketClaim> claims(String ledger) {
+    return net.ledgers.get(ledger).marketClaims().page(ID, _ -> true, null, 1_000).claims();
+  }
+
+  List<MarketClaim> claimsOf(String ledger, Reference reference) {
+    Ledger books = net.ledgers.get(ledger);
+    return books.marketClaims().of(TestNetwork.CLIENT, books.lookUp(TestNetwork.CLIENT, reference));
   }
 
   /** What the journal shows that corporate actions have credited to each client's account. */

@@ -5,6 +5,10 @@ import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
+import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.value.Ticket;
+import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Reference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -388,5 +392,24 @@ class DividendRebuildTest extends ActionFixture {
     net.pass(2_000);
     assertThat(dividends()).containsEntry("beta main", 37L);
     assertThat(net.balance("beta", EURO)).isEqualTo(1_037);
+  }
+
+  @Test
+  void aSaleThatIsClaimedAfterALossHasItsMarketClaimAgain() {
+    announce();
+    Order order = Orders.sale(TestNetwork.split(TestNetwork.SHARE, 10), net.in(120_000), 0);
+    var sale = new Command.Instruct(TestNetwork.CLIENT, new Reference("sale"), order, net.drawSecret());
+    Ticket ticket = ((Result.Accepted) net.apply("alpha", sale)).instruction().ticket();
+    passRecordTime();
+    net.instruct("beta", TestNetwork.answer(ticket, Scope.NETWORK, 0));
+    net.pass(3_000);
+    var before = claims("alpha");
+    assertThat(before).hasSize(1);
+
+    rebuild("alpha");
+    assertSettled(claim("alpha", sale));
+
+    assertThat(claims("alpha")).isEqualTo(before);
+    assertThat(claimsOf("alpha", sale.reference())).isEqualTo(before);
   }
 }

@@ -6,6 +6,7 @@ import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
+import org.tidewater.ledger.view.MarketClaim;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -113,14 +114,16 @@ class DividendTest extends ActionFixture {
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);
     assertThat(dividends()).isEqualTo(Map.of("alpha main", 370L));
     Reference bought = purchase.first.reference();
-    assertThat(net.ledgers.get("beta").corporateActions().claimsOf(SHARE, CLIENT, bought))
-        .containsExactly(new ActionView.MarketClaim(ID, CLIENT, bought, MAIN, 10, 37, false));
-    assertThat(net.ledgers.get("alpha").corporateActions().claims(ID, null))
-        .extracting(ActionView.MarketClaim::owes, ActionView.MarketClaim::amount)
-        .containsExactly(org.assertj.core.api.Assertions.tuple(true, 37L));
+    List<MarketClaim.Share> shares = List.of(new MarketClaim.Share(MAIN, 10, 37));
+    assertThat(claimsOf("beta", bought))
+        .containsExactly(new MarketClaim(ID, CLIENT, bought, false, true, shares));
+    assertThat(claims("alpha"))
+        .extracting(MarketClaim::owes, MarketClaim::shares)
+        .containsExactly(org.assertj.core.api.Assertions.tuple(true, shares));
 
     trade("beta", 10, 100);
-    assertThat(net.ledgers.get("alpha").corporateActions().claims(ID, null)).hasSize(1);
+    assertThat(claims("alpha")).hasSize(1);
+    assertThat(claims("beta")).hasSize(1);
     assertAllPaid();
   }
 

@@ -168,13 +168,13 @@ public final class DocumentText {
             addField(
                 text,
                 name,
-                "%s %s %s %s of %s"
+                "%s %s %s %s of %s%s"
                     .formatted(
                         claim.path("account").asString(),
                         claim.path("owes").asBoolean() ? "owes" : "is owed",
                         claim.path("amount").asString(),
                         claim.path("currency").asString(),
-                        claim.path("corporate_action").asString())));
+                        claim.path("corporate_action").asString(), claim.path("in_doubt").asBoolean(false) ? ", in doubt" : "")));
       } else if (value.isArray()) {
         value.forEach(share ->
             addField(

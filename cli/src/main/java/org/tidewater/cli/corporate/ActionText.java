@@ -74,7 +74,7 @@ final class ActionText {
                     one.client(),
                     one.reference(),
                     one.account(),
-                    one.owes() ? "owe" : "are owed",
+                    standing(one),
                     one.quantity(),
                     one.amount()))
             .toList();
@@ -82,5 +82,12 @@ final class ActionText {
     return headline(terms)
         + "\n"
         + (rows.isEmpty() ? "No trade here has a claim." : DocumentText.table(headings, rows, 4));
+  }
+
+  private static String standing(CorporateAction.Claim claim) {
+    if (Boolean.TRUE.equals(claim.inDoubt())) {
+      return claim.owes() ? "may owe" : "may be owed";
+    }
+    return claim.owes() ? "owe" : "are owed";
   }
 }

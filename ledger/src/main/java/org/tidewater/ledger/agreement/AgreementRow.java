@@ -1,5 +1,6 @@
 package org.tidewater.ledger.agreement;
 
+import org.tidewater.ledger.command.Struck;
 import org.tidewater.ledger.liquidity.Claimant;
 import org.tidewater.ledger.table.Fields;
 import org.tidewater.ledger.table.RowLayout;
@@ -56,6 +57,8 @@ public interface AgreementRow extends Fields {
     private static final Field JOINT_DATE = LAYOUT.word();
 
     private static final Field ORIGINAL = LAYOUT.sideBits(32);
+    private static final Field TRADE_DAY = LAYOUT.sideBits(16);
+    private static final Field MATCHED = LAYOUT.sideMoment();
 
     private At() {}
 
@@ -163,6 +166,16 @@ public interface AgreementRow extends Fields {
   default void setJointDate(SettlementDate date) {
     set(At.JOINT_DATE, date.encodedMillis());
     set(At.OFFSET, date.offsetMinutes());
+  }
+
+  /** As of its latest TAKE. */
+  default Struck struck() {
+    return new Struck((int) get(At.TRADE_DAY), get(At.MATCHED));
+  }
+
+  default void strike(Struck struck) {
+    set(At.TRADE_DAY, struck.tradeDay());
+    set(At.MATCHED, struck.matchedMillis());
   }
 
   default SettlementDate takersDate() {

@@ -5,6 +5,8 @@ import static org.tidewater.ledger.tape.Series.LASTING;
 import static org.tidewater.ledger.tape.Series.OUTCOMES;
 import static org.tidewater.ledger.tape.Series.REGISTER;
 
+import org.tidewater.ledger.tape.Compact;
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -135,11 +137,35 @@ public final class Archive {
 
   /** Keeps a subject's one note for good. */
   public void addNote(Subject subject, String text) {
-    register.addNote(subject, text);
+    addNote(subject, out -> Compact.writeText(text, out));
+  }
+
+  public void addNote(Subject subject, Consumer<ByteWriter> note) {
+    register.addNote(subject, note);
   }
 
   public @Nullable String noteOn(Subject subject) {
-    return register.noteOn(subject);
+    return noteOn(subject, Compact::readText);
+  }
+
+  public <T> @Nullable T noteOn(Subject subject, Function<ByteReader, T> reader) {
+    return register.noteOn(subject, reader);
+  }
+
+  /** The page of outcomes that is being filled. */
+  public long newestPage() {
+    return recent.extent().end();
+  }
+
+  /** The outcomes that start on one page, oldest first. Null if that page is no longer kept. */
+  public @Nullable List<FinishedListing.Row> outcomesOn(long page) {
+    if (page < recent.extent().first()) {
+      return null;
+    }
+    List<Client> byNumber = clients.all();
+    return recent.onPage(page, (_, _, _) -> true, Abridgement.NONE).stream()
+        .map(one -> new FinishedListing.Row(byNumber.get(one.client()).id, one.instruction()))
+        .toList();
   }
 
   /** Records a trade or a transfer that has ended before it had a party. */

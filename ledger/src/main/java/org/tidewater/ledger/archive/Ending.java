@@ -2,6 +2,7 @@ package org.tidewater.ledger.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import org.tidewater.ledger.command.Instruction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.AsLost;
@@ -42,6 +43,14 @@ public record Ending(
     byte[] stored = StoredOrder.encode(reference, order, scratch);
     return new Ending(
         reference, stored, 1, null, false, 0, status, false, null, null, null, SettlementDate.NONE);
+  }
+
+  /** Of a trade or a transfer, as the archive will give it back. */
+  public Instruction asOutcome(long event, long finishedMillis) {
+    return new Instruction(
+        reference,
+        StoredOrder.order(stored, requireNonNull(hash), Abridgement.NONE),
+        hash, status, cancelRequested, 0, event, finishedMillis, timeline, null, match, takersDate, asLost);
   }
 
   /** Its order, only if it went in parts. */

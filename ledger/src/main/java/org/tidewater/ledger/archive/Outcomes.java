@@ -102,7 +102,7 @@ final class Outcomes {
     return run.isEmpty() || run.getFirst().instruction().event() == first ? run : List.of();
   }
 
-  private List<StoredOutcome> onPage(
+  List<StoredOutcome> onPage(
       long page, StoredOutcome.Filter filter, Abridgement abridgement) {
     List<StoredOutcome> wanted = new ArrayList<>();
     for (TapeReader records = tape.readPage(page); records.hasNext(); ) {

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.archive;
 
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -60,16 +61,18 @@ final class Register {
     index.add(keys.of(subject, refusal.count()), tape.append(scratch));
   }
 
-  void addNote(Subject subject, String text) {
+  void addNote(Subject subject, Consumer<ByteWriter> note) {
     scratch.clear();
     subject.write(scratch);
-    Compact.writeText(text, scratch);
+    note.accept(scratch);
     index.add(keys.of(subject, 0), tape.append(scratch));
   }
 
-  @Nullable String noteOn(Subject subject) {
-    return find(
-        keys.of(subject, 0), record -> subject.begins(record) ? Compact.readText(record) : null);
+  <T> @Nullable T noteOn(Subject subject, Function<ByteReader, T> reader) {
+    long digest = keys.of(subject, 0);
+    return !index.mayHold(digest)
+        ? null
+        : this.<T>find(digest, record -> subject.begins(record) ? reader.apply(record) : null);
   }
 
   /** Takes ever longer strides until it has passed the latest, and then ever shorter. */

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.archive;
 
+import org.tidewater.protocol.value.ActionTerms;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Access;
@@ -123,6 +124,21 @@ public record Subject(int kind, String owner, String text) {
   /** A reference as that of a pool's part. It has a note, and no refusals. */
   public static Subject part(ClientId client, Reference reference) {
     return new Subject(43, client.value(), reference.composed());
+  }
+
+  /** One client's market claims on an action are numbered from 0. Each is a note. */
+  public static Subject marketClaim(ClientId client, ActionTerms action, long number) {
+    return new Subject(71, client.value(), keyOf(action) + number);
+  }
+
+  /** Its note is the number of that trade's market claim. */
+  public static Subject claimOfTrade(
+      ClientId client, ActionTerms action, Reference reference, long event) {
+    return new Subject(72, client.value(), keyOf(action) + event + "\n" + reference.composed());
+  }
+
+  private static String keyOf(ActionTerms action) {
+    return action.id() + "\n" + action.recordMillis() + "\n";
   }
 
   public static Subject child(LedgerName child) {

@@ -180,6 +180,11 @@ public interface AttemptRow extends Fields {
     set(At.RUNG, rungMillis);
   }
 
+  /** Of an attempt that settled in books that were lost. */
+  default void noteFound(Cutoff cutoff) {
+    set(At.LAST_CUTOFF, cutoff.epochMillis());
+  }
+
   default int attempts() {
     return (int) get(At.ATTEMPTS);
   }

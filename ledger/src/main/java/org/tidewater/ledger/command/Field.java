@@ -54,5 +54,6 @@ public enum Field {
   RECORD_TIME,
   PAYING_LEDGER,
   TOTAL,
-  PAYMENT_DATE
+  PAYMENT_DATE,
+  EX_DATE
 }

@@ -95,7 +95,8 @@ public record Instruction(
             own.counterpartyCancels(),
             own.original(),
             own.amendedMillis(),
-            found));
+            found,
+            own.struck()));
   }
 
   /** Null unless it has gone on in parts. */

@@ -21,6 +21,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  *     known
  * @param amendedMillis when its present version was taken, or 0 if that is its first or is unknown
  * @param detail null for nearly all
+ * @param struck unknown while it is unmatched
  */
 public record Match(
     @Nullable Agreed agreed,
@@ -28,7 +29,8 @@ public record Match(
     boolean counterpartyCancels,
     int original,
     long amendedMillis,
-    @Nullable Detail detail) {
+    @Nullable Detail detail,
+    Struck struck) {
   /** Only an unmatched one has the first, and only a matched one the second. */
   public sealed interface Detail permits NearMiss, Parts {}
 
@@ -65,15 +67,30 @@ public record Match(
   /** The allegement that is most like an instruction, and the terms that keep the two apart. */
   public record NearMiss(Allegement allegement, List<Field> differences) implements Detail {}
 
-  /** One part that has settled, at that time here. Its quantity is in the units of its order. */
-  public record Part(HashLock hash, long quantity, long cashUnits, long settledMillis) {
+  /**
+   * One part that has settled, at that time here. Its quantity is in the units of its order.
+   *
+   * @param cutoffMillis of the attempt that settled it, or 0 if 0.6.0 booked it
+   */
+  public record Part(
+      HashLock hash, long quantity, long cashUnits, long settledMillis, long cutoffMillis) {
+    /** In place of the quantity, which is never 0. */
+    private static final long CUTOFF_FOLLOWS = 0;
+
     private void write(ByteWriter out) {
       hash.write(out);
+      if (cutoffMillis != 0) {
+        out.writeVarint(CUTOFF_FOLLOWS).writeVarint(cutoffMillis);
+      }
       out.writeVarint(quantity).writeVarint(cashUnits).writeVarint(settledMillis);
     }
 
     private static Part read(ByteReader in) {
-      return new Part(HashLock.read(in), in.readVarint(), in.readVarint(), in.readVarint());
+      HashLock hash = HashLock.read(in);
+      long first = in.readVarint();
+      long cutoffMillis = first == CUTOFF_FOLLOWS ? in.readVarint() : 0;
+      long quantity = first == CUTOFF_FOLLOWS ? in.readVarint() : first;
+      return new Part(hash, quantity, in.readVarint(), in.readVarint(), cutoffMillis);
     }
   }
 
@@ -120,6 +137,8 @@ public record Match(
   private static final int COUNTERPARTY_CANCELS = 1;
   private static final int AMENDED = 2;
   private static final int IN_PARTS = 4;
+  private static final int GUESSED = 8;
+  private static final int STRUCK = 16;
 
   /** Outcomes store one by its place here. */
   private enum Stage {
@@ -148,8 +167,10 @@ public record Match(
     } else {
       out.writeEnum(isUnconfirmed ? Stage.UNCONFIRMED : Stage.UNMATCHED);
     }
+    int striking = !struck.isKnown() ? 0 : struck.equals(Struck.BY_GUESS) ? GUESSED : STRUCK;
     out.writeByte(
-        (counterpartyCancels ? COUNTERPARTY_CANCELS : 0)
+        striking
+            | (counterpartyCancels ? COUNTERPARTY_CANCELS : 0)
             | (amendedMillis != 0 ? AMENDED : 0)
             | (detail instanceof Parts ? IN_PARTS : 0));
     out.writeVarint(Integer.toUnsignedLong(original));
@@ -158,6 +179,9 @@ public record Match(
     }
     if (detail instanceof Parts parts) {
       parts.write(out);
+    }
+    if (striking == STRUCK) {
+      struck.write(out);
     }
   }
 
@@ -171,6 +195,7 @@ public record Match(
         (flags & COUNTERPARTY_CANCELS) != 0,
         (int) in.readVarint(),
         (flags & AMENDED) != 0 ? in.readVarint() : 0,
-        (flags & IN_PARTS) != 0 ? Parts.read(in) : null);
+        (flags & IN_PARTS) != 0 ? Parts.read(in) : null,
+        (flags & STRUCK) != 0 ? Struck.read(in) : (flags & GUESSED) != 0 ? Struck.BY_GUESS : Struck.UNKNOWN);
   }
 }

@@ -14,7 +14,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  *
  * @param byName null if it goes by ticket
  * @param ledgers set by the ledger, if it has a card that gives the counterparty another name
- * @param replyKey that of a {@link Ticket} which 0.5.0 issued
+ * @param replyKey that of the {@link Ticket} that it issues
  */
 public record PartyNames(
     @Nullable PartyName party,

@@ -228,6 +228,8 @@ public enum Refusal {
   ACTION_CONFLICT("a corporate action with other terms has this id, even if it was withdrawn"),
   RECORD_TIME_TOO_NEAR(
       "the record time has passed, or is so near that a later trade may have settled already"),
+  EX_DATE_PASSED(
+      "this is today or later, since ledgers may have forgotten the trades of an earlier day and could list no market claim for them"),
   TOO_MANY_ACTIONS("the depository keeps at most 10,000 corporate actions"),
   NOT_RECORDED("the depository has yet to record this action, so its total is not known"),
   WRONG_TOTAL("nothing was paid: the proceeds come to another total"),

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.context;
 
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
@@ -20,6 +22,19 @@ public interface RecordDates {
   default boolean admits(Asset security, long cutoffMillis) {
     return true;
   }
+
+  /** Whether this security has an action whose positions are kept. */
+  default boolean follows(Asset security) {
+    return false;
+  }
+
+  /** Whether a record time of this security has passed, and may yet give rise to market claims. */
+  default boolean isInClaimPeriod(Asset security) {
+    return false;
+  }
+
+  /** The outcome of a trade in a security that it {@link #follows}, or of any that went in parts. */
+  default void finished(ClientId client, Instruction trade) {}
 
   /** At the depository: every attempt with a cut-off up to this time has ended, or is held. */
   default void closedUpTo(long watermarkMillis) {}

@@ -147,28 +147,4 @@ public final class ActionReader {
     }
     return new ActionView.Entitlements(rows, paths.size() < MOST_SCANNED ? null : paths.getLast());
   }
-
-  /** An action's market claims, in order of client, reference and account, past {@code after}. */
-  public Stream<ActionView.MarketClaim> claims(
-      ActionId id, ActionView.@Nullable MarketClaim after) {
-    Distribution one = register.find(id);
-    String key =
-        after == null
-            ? ""
-            : Distribution.keyOf(after.client(), after.reference()) + after.account();
-    return one == null ? Stream.empty() : one.claims.tailMap(key, false).values().stream();
-  }
-
-  /** Those that one trade in this security owes or is owed. */
-  public List<ActionView.MarketClaim> claimsOf(
-      Asset security, ClientId client, Reference reference) {
-    Collection<Distribution> its = register.on(security);
-    if (its == null) {
-      return List.of();
-    }
-    String key = Distribution.keyOf(client, reference);
-    return its.stream()
-        .flatMap(one -> one.claims.subMap(key, key + Character.MAX_VALUE).values().stream())
-        .toList();
-  }
 }

@@ -2,6 +2,9 @@ package org.tidewater.ledger.corporate;
 
 import static java.util.Objects.requireNonNull;
 
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.archive.Archive;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -76,6 +79,7 @@ public final class CorporateActions implements RecordDates {
   public CorporateActions(
       Context context,
       Book book,
+      Archive archive,
       Links links,
       Supplier<List<Link>> children,
       Rebuild rebuild,
@@ -94,7 +98,7 @@ public final class CorporateActions implements RecordDates {
     collector = new Collector(context, book, rebuild, notices, till, sales, instructions);
     fundPayments =
         new FundPayments(context, book, rebuild, register, notices, till, collector, sales);
-    claims = new MarketClaims(context, register, instructions);
+    claims = new MarketClaims(context, archive, register);
     corrections = new Corrections(book, register, payout);
     reader = new ActionReader(context, book, register, notices, depository, payout, till);
     rebuild.suspense().whenOneComes(this::noteInSuspense);
@@ -102,6 +106,10 @@ public final class CorporateActions implements RecordDates {
 
   public ActionReader reader() {
     return reader;
+  }
+
+  public MarketClaims claims() {
+    return claims;
   }
 
   /** The answer to a request that would change nothing, or null. */
@@ -167,6 +175,9 @@ public final class CorporateActions implements RecordDates {
         known != null && !known.hasEnded() && known.stage() != ActionStage.ANNOUNCED;
     Distribution one = notices.take(notice, tells);
     if (one != null) {
+      if (!one.equals(known)) {
+        claims.heard(one);
+      }
       if (context.config().role().isRoot()) {
         depository.took(one);
       }
@@ -294,7 +305,6 @@ public final class CorporateActions implements RecordDates {
     for (Distribution one : its) {
       boolean isAfter = register.isAfterRecord(one, cause);
       register.change(one, () -> one.positions().posted(account, amount, balance, isAfter));
-      claims.posted(one, account, amount, cause, isAfter);
     }
   }
 
@@ -312,6 +322,21 @@ public final class CorporateActions implements RecordDates {
   @Override
   public boolean hasAny() {
     return register.followsAny();
+  }
+
+  @Override
+  public boolean follows(Asset security) {
+    return register.on(security) != null;
+  }
+
+  @Override
+  public boolean isInClaimPeriod(Asset security) {
+    return claims.isInClaimPeriod(security);
+  }
+
+  @Override
+  public void finished(ClientId client, Instruction trade) {
+    claims.finished(client, trade);
   }
 
   @Override
@@ -373,10 +398,11 @@ public final class CorporateActions implements RecordDates {
   }
 
   public long nextTimerMillis() {
-    return nextMillis;
+    return Math.min(nextMillis, claims.nextTimerMillis());
   }
 
   public void runTimers() {
+    claims.runTimers();
     if (nextMillis <= context.nowMillis()) {
       review();
     }
@@ -475,7 +501,7 @@ public final class CorporateActions implements RecordDates {
   }
 
   public long heapBytes() {
-    return register.heapBytes() + notices.heapBytes();
+    return register.heapBytes() + notices.heapBytes() + claims.heapBytes();
   }
 
   /** It follows the book and the suspense. */
@@ -498,6 +524,7 @@ public final class CorporateActions implements RecordDates {
 
   private void restore(ByteReader in) {
     register.restore(in);
+    claims.restored();
     nextMillis = in.readLong();
     syncFromMillis = in.readLong();
     held.set(in.readLong());

@@ -67,6 +67,9 @@ final class Depository {
         <= context.nowMillis() + context.ladder().furthestCutoffMillis()) {
       // An attempt with a later cut-off may have settled already.
       return new Result.Refused(Refusal.RECORD_TIME_TOO_NEAR, Field.RECORD_TIME);
+    } else if (terms.exDay() != 0
+        && terms.exDay() < context.rulebook().calendar().dayAt(context.nowMillis())) {
+      return new Result.Refused(Refusal.EX_DATE_PASSED, Field.EX_DATE);
     } else if (notices.children().stream()
             .noneMatch(child -> child.neighbour().equals(request.payingLedger()))
         || context.closures().hasLeft(request.payingLedger())) {

@@ -2,6 +2,7 @@ package org.tidewater.ledger.corporate;
 
 import static java.util.Objects.requireNonNull;
 
+import org.tidewater.ledger.view.MarketClaim;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -34,7 +35,6 @@ final class Distribution {
   static final long UNTOLD = -1;
   private static final int OWN_BYTES = 1_024;
   private static final int CHILD_BYTES = 96;
-  private static final int CLAIM_BYTES = 512;
 
   /** What these books cannot know of the positions. A later constant says more. */
   enum Doubt {
@@ -95,8 +95,8 @@ final class Distribution {
   /** When it was paid in full or withdrawn, or 0. */
   long endedMillis;
 
-  /** By client, reference and account. */
-  final NavigableMap<String, ActionView.MarketClaim> claims = new TreeMap<>();
+  /** The market claims of 0.6.0, until the first timers move them to the history. */
+  List<MarketClaim> inherited = List.of();
 
   Distribution(Message.Notice notice) {
     this.notice = notice;
@@ -148,34 +148,26 @@ final class Distribution {
     }
   }
 
-  static String keyOf(ClientId client, Reference reference) {
-    return client + "\n" + reference + "\n";
-  }
-
-  void add(ActionView.MarketClaim claim) {
-    claims.put(keyOf(claim.client(), claim.reference()) + claim.account(), claim);
-  }
-
-  /** Not with its positions or its claims, which are counted as they grow. */
+  /** Not with its positions, which are counted as they grow. */
   long ownBytes() {
     return OWN_BYTES + (long) CHILD_BYTES * children.size();
   }
 
   long growingBytes() {
-    return (positions == null ? 0 : positions.heapBytes()) + (long) CLAIM_BYTES * claims.size();
+    return positions == null ? 0 : positions.heapBytes();
   }
 
   Frozen freeze(Accounts names) {
-    // Neither changes once it has ended, but for a claim that is added.
+    // It does not change once the action has ended.
     Map<LedgerName, Long> told =
         hasEnded() && stage() == ActionStage.DUE ? children : new TreeMap<>(children);
-    List<ActionView.MarketClaim> claimed = List.copyOf(claims.values());
+    List<MarketClaim> claimed = inherited;
     return Frozen.inOrder(
         Frozen.copyOf(this::writeProgress),
         out ->
             out.writeList(
                 told.entrySet(), (one, _) -> one.getKey().write(out.writeLong(one.getValue()))),
-        out -> out.writeList(claimed, Distribution::writeClaim),
+        out -> InheritedClaims.write(claimed, out),
         positions == null ? _ -> {} : positions.freeze(names));
   }
 
@@ -195,13 +187,6 @@ final class Distribution {
         .writeList(fundsOwed, LedgerName::write)
         .writeLong(endedMillis)
         .writeBoolean(positions != null);
-  }
-
-  private static void writeClaim(ActionView.MarketClaim claim, ByteWriter out) {
-    claim.client().write(out);
-    claim.reference().write(out);
-    claim.account().write(out);
-    out.writeLong(claim.quantity()).writeLong(claim.amount()).writeBoolean(claim.owes());
   }
 
   static Distribution read(ByteReader in, Book book, Salt salt) {
@@ -224,17 +209,7 @@ final class Distribution {
       long position = in.readLong();
       one.children.put(LedgerName.read(in), position);
     }
-    for (int left = in.readCount(); left > 0; left--) {
-      one.add(
-          new ActionView.MarketClaim(
-              one.id(),
-              ClientId.read(in),
-              Reference.read(in),
-              AccountPath.read(in),
-              in.readLong(),
-              in.readLong(),
-              in.readBoolean()));
-    }
+    one.inherited = InheritedClaims.read(one.id(), in);
     if (hasPositions) {
       one.positions = new Positions(book, one.terms().security(), salt);
       one.positions.restore(in);

@@ -8,7 +8,7 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.protocol.value.HashLock;
 
 /**
- * The trades and transfers that a ledger instructs by itself, and what it asks about its desks'.
+ * The trades and transfers that a ledger instructs by itself.
  */
 public interface OwnInstructions {
   ClientId CLIENT = new ClientId("corporate-actions");
@@ -18,9 +18,4 @@ public interface OwnInstructions {
 
   /** Whether one of them plays that part under this hash, and has no outcome yet. */
   boolean isOpen(HashLock hash, boolean holdsSecret);
-
-  /** A desk's instruction that is being booked, with its order in brief. */
-  record Trade(Order.Settle order, long instructedMillis) {}
-
-  @Nullable Trade find(ClientId client, Reference reference);
 }

@@ -133,7 +133,6 @@ final class Register {
           (_, its) -> its.remove(one.id()) != null && its.isEmpty() ? null : its);
     }
     one.positions = null;
-    one.claims.clear();
   }
 
   /** Counts the memory that a change to an action takes. */

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.instruction;
 
+import org.tidewater.ledger.command.Struck;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.agreement.AgreementRow.Pairing;
 import org.tidewater.ledger.archive.Ending;
@@ -79,7 +80,15 @@ public final class Summaries {
         row.counterpartyCancels(),
         row.original(),
         earlier == null ? 0 : earlier.replacedMillis(),
-        progress == null ? null : progress.done().ending(rest));
+        progress == null ? null : progress.done().ending(rest),
+        struck(row));
+  }
+
+  private static Struck struck(InstructionRow row) {
+    if (!row.isMatched()) {
+      return Struck.UNKNOWN;
+    }
+    return row.isGuessing() || row.pairing() == Pairing.WAITING ? Struck.BY_GUESS : row.struck();
   }
 
   private static Match.Agreed asKnown(Match.Agreed agreed, Division.@Nullable Progress progress) {

@@ -170,7 +170,7 @@ public record Intake(
         return reallocate(request);
       }
       case Order.Settle settle -> {
-        Order.Settle taken = vetting.asTaken(settle);
+        Order.Settle taken = vetting.asTakenNow(settle);
         return start(request.with(taken), taken, drawn);
       }
       case Order.Move move -> {

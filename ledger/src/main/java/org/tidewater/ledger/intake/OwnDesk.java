@@ -44,10 +44,4 @@ public record OwnDesk(
   public boolean isOpen(HashLock hash, boolean holdsSecret) {
     return table.firstPlayer(hash, holdsSecret, row -> row.client().equals(CLIENT)) != null;
   }
-
-  @Override
-  public @Nullable Trade find(ClientId client, Reference reference) {
-    InstructionRow row = table.find(client, reference);
-    return row == null ? null : new Trade(row.order(Abridgement.BRIEF), row.instructedMillis());
-  }
 }

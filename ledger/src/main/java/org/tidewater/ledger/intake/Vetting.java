@@ -2,6 +2,8 @@ package org.tidewater.ledger.intake;
 
 import static java.util.Objects.requireNonNull;
 
+import org.tidewater.protocol.value.ReplyKey;
+import org.tidewater.protocol.value.Kind;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -95,6 +97,26 @@ public final class Vetting {
   /** An order that has passed, as the ledger keeps it. */
   public Order.Settle asTaken(Order.Settle order) {
     return names.resolve(order.onRoute(context.levels().ofTickets()));
+  }
+
+  /**
+   * The same for a new one. With no date, only its ticket can tell the buyer that a sale was struck
+   * after a record time, and so has no market claim.
+   */
+  Order.Settle asTakenNow(Order.Settle order) {
+    Order.Settle taken = asTaken(order);
+    boolean tellsItsTime =
+        context.recordDates().hasAny()
+            && taken.securities() != null
+            && context.recordDates().isInClaimPeriod(taken.securities().asset())
+            && taken.kind() == Kind.TRADE
+            && taken.holdsSecret()
+            && taken.byName() == null
+            && !taken.date().isStated()
+            && taken.level() > 0;
+    return tellsItsTime
+        ? taken.named(taken.names().reachedBy(ReplyKey.ofIssue(context.nowMillis())))
+        : taken;
   }
 
   /** {@code drawn} is the hash of the secret that came with it, if it holds one. */

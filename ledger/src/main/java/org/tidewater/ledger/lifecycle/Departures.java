@@ -1,5 +1,7 @@
 package org.tidewater.ledger.lifecycle;
 
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.ledger.context.RecordDates;
 import org.tidewater.ledger.admission.StartGate;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.Ending;
@@ -76,6 +78,13 @@ public record Departures(
             row.has(Direction.IN) ? row.stake(Direction.IN, book) : null);
     if (row.scope().isInternal()) {
       row.noteEvent(event);
+    }
+    RecordDates dates = context.recordDates();
+    if (row.isInParts()
+        || (dates.hasAny()
+            && row.kind() == Kind.TRADE
+            && dates.follows(row.asset(row.securities())))) {
+      dates.finished(row.client(), ending.asOutcome(event, context.nowMillis()));
     }
   }
 

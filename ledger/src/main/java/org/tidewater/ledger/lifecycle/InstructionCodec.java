@@ -1,5 +1,6 @@
 package org.tidewater.ledger.lifecycle;
 
+import org.tidewater.ledger.command.Struck;
 import java.util.List;
 import org.tidewater.ledger.agreement.AgreementRow.Pairing;
 import org.tidewater.ledger.attempt.AttemptRow.Getting;
@@ -54,6 +55,9 @@ final class InstructionCodec {
 
   /** Among the flags of its naming: a {@link Division} follows, and then its legs in force. */
   private static final int DIVIDED = 4;
+
+  /** Likewise: a {@link Struck} follows those. */
+  private static final int STRUCK = 0x40;
 
   private InstructionCodec() {}
 
@@ -160,11 +164,14 @@ final class InstructionCodec {
     out.writeInt(row.original()).writeEnum(row.pairing()).writeVarint(row.lastGuessEndMillis());
     out.writeBoolean(row.asksToCancel()).writeBoolean(row.counterpartyCancels());
     out.writeByte(
-        (row.hasBid() ? 1 : 0) | (row.wasAnsweredLate() ? 2 : 0) | (row.isDivided() ? DIVIDED : 0));
+        (row.hasBid() ? 1 : 0) | (row.wasAnsweredLate() ? 2 : 0) | (row.isDivided() ? DIVIDED : 0) | (row.struck().isKnown() ? STRUCK : 0));
     Summaries.agreed(row).write(row.instructedDeadlineMillis(), out);
     if (row.isDivided()) {
       row.division().write(out);
       out.writeVarint(row.units(row.securities())).writeVarint(row.cashUnits());
+    }
+    if (row.struck().isKnown()) {
+      row.struck().write(out);
     }
   }
 
@@ -194,6 +201,9 @@ final class InstructionCodec {
     if ((flags & DIVIDED) != 0) {
       row.divide(Division.read(in));
       row.takePart(in.readVarint(), in.readVarint());
+    }
+    if ((flags & STRUCK) != 0) {
+      row.strike(Struck.read(in));
     }
   }
 

@@ -173,7 +173,10 @@ final class Incoming implements Counterparties.Listener {
   private void whileOpen(Listing issuer, Note note) {
     if (note instanceof Note.Take take) {
       Match.Agreed agreed = issuer.terms().agreedWith(take.deadline(), take.date());
-      if (!issuer.terms().date().agreesWith(take.date()) || !matching.fit.leavesTime(agreed, 0)) {
+      int tradeDay = issuer.terms().tradeDay();
+      if (!issuer.terms().date().agreesWith(take.date())
+          || (tradeDay != 0 && take.struck().isKnown() && take.struck().tradeDay() != tradeDay)
+          || !matching.fit.leavesTime(agreed, 0)) {
         throw new MalformedException("no instruction with those dates matches this ticket");
       }
       outgoing.drop(issuer, Owed.OFFER);
@@ -185,6 +188,7 @@ final class Incoming implements Counterparties.Listener {
       }
       issuer.engage(new Engagement(agreed, take.ownOffer().word0(), take.mark()));
       listings.change(issuer, State.CONFIRMING, issuer.hash());
+      principals.strike(issuer.holder(), take.struck());
       HashLock settling = principals.bind(issuer.holder(), take.mark());
       issuer.setSettling(settling);
       outgoing.owe(issuer, Owed.CONFIRM);

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.matching;
 
+import org.tidewater.ledger.command.Struck;
 import org.tidewater.ledger.command.MatchTerms;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.seal.Mark;
@@ -38,9 +39,36 @@ sealed interface Note {
    */
   record Withdraw(HashLock hash, long expiredMillis) implements Note {}
 
-  /** The taker asks for a ticket, for these times, and ends its own offer. It is not yet bound. */
-  record Take(HashLock hash, HashLock ownOffer, Deadline deadline, SettlementDate date, Mark mark)
-      implements Note {}
+  /**
+   * The taker asks for a ticket, for these times, and ends its own offer. It is not yet bound.
+   *
+   * @param struck 0.6.0 sends padding in its place, and takes it for padding
+   */
+  record Take(
+      HashLock hash, HashLock ownOffer, Deadline deadline, SettlementDate date, Mark mark, Struck struck)
+      implements Note {
+    /** Padding begins with 0, so this does not. Beside a date, a parcel has room for no time. */
+    private void writeStruck(ByteWriter out) {
+      if (struck.isKnown()) {
+        out.writeByte(((struck.tradeDay() >> Byte.SIZE) + 1) & 0xff).writeByte(struck.tradeDay() & 0xff);
+        if (!date.isStated()) {
+          out.writeVarint(struck.matchedMillis());
+        }
+      }
+    }
+
+    private static Take read(
+        HashLock hash, HashLock ownOffer, Deadline deadline, SettlementDate date, Mark mark, ByteReader rest) {
+      int first = rest.remaining() == 0 ? 0 : rest.readByte();
+      Struck struck =
+          first == 0
+              ? Struck.UNKNOWN
+              : new Struck(
+                  (first - 1) << Byte.SIZE | rest.readByte(),
+                  date.isStated() ? date.encodedMillis() : rest.readVarint());
+      return new Take(hash, ownOffer, deadline, date, mark, struck);
+    }
+  }
 
   /**
    * The issuer binds itself, until that taker answers.
@@ -81,13 +109,14 @@ sealed interface Note {
         // Shorter, so that one with a date still fits in one parcel.
         take.ownOffer().write(out.writeByte(11));
         take.date().write(out.writeVarint(take.deadline().epochMillis()));
-        out.writeVarint(take.mark().version()).writeVarint(take.mark().reference());
+        take.writeStruck(out.writeVarint(take.mark().version()).writeVarint(take.mark().reference()));
       }
       case Take take -> {
         take.ownOffer().write(out.writeByte(3));
         take.deadline().write(out);
         take.date().write(out);
         take.mark().write(out);
+        take.writeStruck(out);
       }
       case Confirm confirm -> confirm.settling().write(out.writeByte(4).writeLong(confirm.taker()));
       case Cancel _ -> out.writeByte(5);
@@ -126,9 +155,7 @@ sealed interface Note {
         yield new Offer(hash, terms, answers);
       }
       case 2 -> new Withdraw(hash, readLater(in));
-      case 3 ->
-          new Take(
-              hash, HashLock.read(in), Deadline.read(in), SettlementDate.read(in), Mark.read(in));
+      case 3 -> Take.read(hash, HashLock.read(in), Deadline.read(in), SettlementDate.read(in), Mark.read(in), in);
       case 4 -> new Confirm(hash, in.readLong(), HashLock.read(in));
       case 5 -> new Cancel(hash);
       case 6 -> new Answer(hash, in.readLong(), in.readBoolean(), readLater(in));
@@ -136,13 +163,7 @@ sealed interface Note {
       case 8 -> new Invite(hash, in.readVarint());
       case 9 -> new Hint(hash, MatchTerms.read(in));
       case 10 -> new Replace(hash, in.readLong());
-      case 11 ->
-          new Take(
-              hash,
-              HashLock.read(in),
-              new Deadline(in.readVarint()),
-              SettlementDate.read(in),
-              new Mark(in.readVarint(), in.readVarint()));
+      case 11 -> Take.read(hash, HashLock.read(in), new Deadline(in.readVarint()), SettlementDate.read(in), new Mark(in.readVarint(), in.readVarint()), in);
       case 23 -> new Split(hash, PartOffer.read(in));
       default -> throw new MalformedException("no such note");
     };

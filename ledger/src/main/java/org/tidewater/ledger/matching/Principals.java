@@ -1,5 +1,6 @@
 package org.tidewater.ledger.matching;
 
+import org.tidewater.ledger.command.Struck;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.pair.Counterparty;
@@ -17,6 +18,11 @@ public interface Principals {
 
   /** What it leaves in the secret of a trade with this ticket. */
   Mark markOf(int party, HashLock ticket);
+
+  /** A taker has chosen its ticket, or an issuer has heard so. */
+  void strike(int party, Struck struck);
+
+  Struck struck(int party);
 
   /** An issuer puts both marks in its secret. Returns the hash of that. */
   HashLock bind(int party, Mark taker);

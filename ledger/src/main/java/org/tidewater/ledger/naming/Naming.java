@@ -3,6 +3,7 @@ package org.tidewater.ledger.naming;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import org.tidewater.ledger.command.Struck;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
@@ -221,6 +222,16 @@ public final class Naming implements Principals, Pacer.Notes {
   }
 
   @Override
+  public void strike(int party, Struck struck) {
+    table.at(party).strike(struck);
+  }
+
+  @Override
+  public Struck struck(int party) {
+    return table.at(party).struck();
+  }
+
+  @Override
   public HashLock bind(int party, Mark taker) {
     InstructionRow row = table.at(party);
     row.setSecret(Mark.settling(row.ownSecret(), markOf(party, offerOf(row)), taker));
@@ -243,6 +254,9 @@ public final class Naming implements Principals, Pacer.Notes {
         .filter(one -> one.isDebit() && one.leg().tree() == Tree.CASH)
         .findFirst()
         .ifPresent(price -> agreeOn(row, price.leg().amount().units()));
+    if (guessOf(row.order()).anyMatch(hash::equals)) {
+      row.strike(Struck.BY_GUESS);
+    }
     row.become(Pairing.FOUND);
   }
 

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.pool;
 
+import org.tidewater.ledger.command.Struck;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -117,7 +118,7 @@ final class WaitingPool {
         status == Status.CANCELLED,
         status == Status.LOST ? new AsLost(order.held(), order.priority(), false) : null,
         timeline(),
-        order.byName() == null ? null : new Match(null, false, false, 0, 0, null),
+        order.byName() == null ? null : new Match(null, false, false, 0, 0, null, Struck.UNKNOWN),
         SettlementDate.NONE);
   }
 

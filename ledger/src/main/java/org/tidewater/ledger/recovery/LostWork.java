@@ -304,6 +304,7 @@ public final class LostWork implements OldWork {
       long cutoffMillis = found.legs().getFirst().attempt().cutoff().epochMillis();
       days.withdrawFailsAfter(row, cutoffMillis - context.ladder().furthestCutoffMillis());
     }
+    row.noteFound(found.legs().getFirst().attempt().cutoff());
     for (Settlement leg : found.legs()) {
       if (!row.isBooked(leg.direction())) {
         SuspenseEntry entry = rebuild.suspense().find(found.hash(), leg.direction(), leg.leg());

@@ -76,18 +76,4 @@ public record ActionView(
 
   /** Rows in order of account. There may be few or none, and yet more after {@code next}. */
   public record Entitlements(List<Entitlement> rows, @Nullable AccountPath next) {}
-
-  /**
-   * A trade that settled on the wrong side of the record time. Nothing pays it by itself.
-   *
-   * @param owes whether this account was paid and owes the amount, or is owed it
-   */
-  public record MarketClaim(
-      ActionId action,
-      ClientId client,
-      Reference reference,
-      AccountPath account,
-      long quantity,
-      long amount,
-      boolean owes) {}
 }

@@ -12,7 +12,7 @@ public record Deadline(long epochMillis) {
     checkMoment(epochMillis);
   }
 
-  static void checkMoment(long epochMillis) {
+  public static void checkMoment(long epochMillis) {
     if (epochMillis < 0 || epochMillis > LATEST_MILLIS) {
       throw new IllegalArgumentException("a time is between the years 1970 and 6400");
     }

@@ -17,7 +17,7 @@ import org.tidewater.protocol.wire.MalformedException;
  * @param cash absent in a free-of-payment transfer
  * @param date its issuer's
  * @param issuer the {@link PartyName#digest} of its issuer's name; likewise {@code taker}
- * @param replyKey in some that 0.5.0 issued. It is kept only so that their text stays the same
+ * @param replyKey in some that 0.5.0 issued, and in one with no date that follows a record time
  */
 public record Ticket(
     int level,

@@ -2,6 +2,9 @@ package org.tidewater.server.translate;
 
 import static java.util.Objects.requireNonNull;
 
+import org.tidewater.ledger.view.MarketClaim;
+import org.tidewater.ledger.LedgerReader;
+import java.util.stream.Stream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
@@ -221,14 +224,15 @@ public final class CorporateViews {
         status(row.status()));
   }
 
-  public static CorporateAction.Claim view(ActionView.MarketClaim claim, ActionTerms terms) {
-    return new CorporateAction.Claim(
+  public static Stream<CorporateAction.Claim> view(MarketClaim claim, ActionTerms terms) {
+    return claim.shares().stream().map(share -> new CorporateAction.Claim(
         claim.client().value(),
         claim.reference().value(),
-        claim.account().value(),
-        Decimals.format(terms.security(), claim.quantity()),
-        Decimals.format(terms.currency(), claim.amount()),
-        claim.owes());
+        share.account().value(),
+        Decimals.format(terms.security(), share.quantity()),
+        Decimals.format(terms.currency(), share.amount()),
+        claim.owes(),
+        claim.isInDoubt() ? true : null));
   }
 
   /** The figure of a payment or a correction, with its decimals. Null for any other request. */
@@ -252,31 +256,23 @@ public final class CorporateViews {
 
   /** Null if this instruction neither owes nor is owed. */
   public static @Nullable List<CorporateAction.ClaimDue> claimDue(
-      ActionReader actions, ClientId client, Instruction instruction) {
-    Split securities =
-        instruction.order() instanceof Order.Settle order ? order.securities() : null;
-    List<ActionView.MarketClaim> claims =
-        securities == null
-            ? List.of()
-            : actions.claimsOf(securities.asset(), client, instruction.reference());
-    if (claims.isEmpty()) {
-      return null;
-    }
-    Map<ActionId, Asset> currencies = new HashMap<>();
+      LedgerReader books, ClientId client, Instruction instruction) {
     List<CorporateAction.ClaimDue> due = new ArrayList<>();
-    for (ActionView.MarketClaim claim : claims) {
+    for (MarketClaim claim : books.marketClaims().of(client, instruction)) {
       Asset currency =
-          currencies.computeIfAbsent(
-              claim.action(), id -> requireNonNull(actions.find(id)).terms().currency());
-      due.add(
-          new CorporateAction.ClaimDue(
-              claim.action().toString(),
-              claim.account().value(),
-              currency.code(),
-              Decimals.format(currency, claim.amount()),
-              claim.owes()));
+          requireNonNull(books.corporateActions().find(claim.action())).terms().currency();
+      for (MarketClaim.Share share : claim.shares()) {
+        due.add(
+            new CorporateAction.ClaimDue(
+                claim.action().toString(),
+                share.account().value(),
+                currency.code(),
+                Decimals.format(currency, share.amount()),
+                claim.owes(),
+                claim.isInDoubt() ? true : null));
+      }
     }
-    return due;
+    return due.isEmpty() ? null : due;
   }
 
   private static CorporateAction.Status status(ActionView.Status status) {

@@ -183,7 +183,7 @@ function terms(state) {
     ['Has settled', parts && inParts(parts.settled_quantity, parts.settled_amount)],
     [capitalised(parts?.rest ?? 'remains'), parts && !isZero(parts.remaining_quantity) && inParts(parts.remaining_quantity, parts.remaining_amount)],
     ['Market claims', state.claim_due && el('ul', { class: 'allocations', tabindex: 0 }, state.claim_due.map((claim) =>
-      el('li', {}, `${claim.corporate_action}: ${claim.account} ${claim.owes ? 'owes' : 'is owed'}`, el('span', {}, `${grouped(claim.amount)} ${claim.currency}`))))],
+      el('li', {}, `${claim.corporate_action}: ${claim.account} ${claim.owes ? 'owes' : 'is owed'}${claim.in_doubt ? ', in doubt' : ''}`, el('span', {}, `${grouped(claim.amount)} ${claim.currency}`))))],
     ['Settles from', state.settles_from],
     ['Business day', state.business_day && `${state.business_day.date}, until ${clockTime(state.business_day.cut_off_at)} UTC`],
     ['Sent by', state.client],

@@ -2,6 +2,7 @@ package org.tidewater.simulator.oracle;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.tidewater.ledger.command.Struck;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.AccountPath;
@@ -58,7 +59,7 @@ class MatchJudgeTest {
             false,
             0,
             0,
-            null);
+            null, Struck.UNKNOWN);
     Instruction shown =
         new Instruction(
             new Reference(ledger + cash),
@@ -116,7 +117,7 @@ class MatchJudgeTest {
   @Test
   void norByTheDenialOfASideThatHasExpired() {
     Instruction sale = sale(Status.CANCELLED).instruction();
-    Match match = new Match(sale.match().agreed(), false, true, 0, 0, null);
+    Match match = new Match(sale.match().agreed(), false, true, 0, 0, null, Struck.UNKNOWN);
     Instruction shown =
         new Instruction(
             sale.reference(),

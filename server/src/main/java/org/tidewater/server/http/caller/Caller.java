@@ -1,5 +1,6 @@
 package org.tidewater.server.http.caller;
 
+import org.tidewater.api.json.CorporateAction;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -131,6 +132,19 @@ public record Caller(
    * its work for other desks.
    */
   public InstructionState view(ClientId owner, Instruction instruction, Consistency consistency) {
+    return view(owner, instruction, consistency, null);
+  }
+
+  /** The same with its market claims, which are read from disk. */
+  public InstructionState lookUp(ClientId owner, Instruction instruction, Consistency consistency) {
+    try {
+      return view(owner, instruction, consistency, CorporateViews.claimDue(replica().inspect(), owner, instruction));
+    } catch (PageLostException e) {
+      throw new ApiException(ErrorCode.UNAVAILABLE, null, "this replica is repairing its history");
+    }
+  }
+
+  private InstructionState view(ClientId owner, Instruction instruction, Consistency consistency, @Nullable List<CorporateAction.ClaimDue> claimDue) {
     LedgerReader books = replica().inspect();
     return InstructionViews.state(
         owner,
@@ -138,7 +152,7 @@ public record Caller(
         replica().agreedMillis(),
         consistency,
         mayFollow(owner, books),
-        CorporateViews.claimDue(books.corporateActions(), owner, instruction));
+        claimDue);
   }
 
   public void require(Rights needed, @Nullable String field) {

@@ -29,7 +29,7 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.view.ActionView;
-import org.tidewater.ledger.view.ActionView.MarketClaim;
+import org.tidewater.ledger.view.MarketClaim;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.value.ActionId;
@@ -116,41 +116,48 @@ public record CorporateEndpoints(Request request, Reply reply) {
     }
   }
 
-  /** A desk sees those of the clients whose events it may read. */
+  /**
+   * A desk sees those of the clients whose events it may read. Claims are only ever added, so the
+   * first page's word from the parent serves for all, and the parent cannot count them.
+   */
   public void claims() {
     ActionId id = askedId();
-    MarketClaim after = request.parameter("cursor", text -> claimAt(id, text));
+    MarketClaim.Place from = request.parameter("cursor", CorporateEndpoints::placeOf);
     int limit = Math.min(request.pageSize(), MOST_ROWS);
-    show(books -> {
+    Function<LedgerReader, Object> view = books -> {
       ActionView action = find(books, id);
-      List<MarketClaim> found =
-          books
-              .corporateActions()
-              .claims(id, after)
-              .filter(claim -> request.caller().mayFollow(claim.client(), books))
-              .limit(limit + 1L)
-              .toList();
+      MarketClaim.Page page =
+          books.marketClaims().page(id, client -> request.caller().mayFollow(client, books), from, limit);
+      if (page == null) {
+        throw new ApiException(
+            ErrorCode.UNAVAILABLE, null, "the ledger is still going through its earlier trades");
+      }
       return new CorporateAction.Claims(
           CorporateViews.terms(action, viewer()),
-          found.stream().limit(limit).map(one -> CorporateViews.view(one, action.terms())).toList(),
-          found.size() > limit ? cursorOf(found.get(limit - 1)) : null,
+          page.claims().stream().flatMap(one -> CorporateViews.view(one, action.terms())).toList(),
+          page.next() == null ? null : cursorOf(page.next()),
           request.consistency());
-    });
+    };
+    if (from != null && request.consistency() == Consistency.FRESH) {
+      ReadEndpoints.fresh(request.caller(), view, reply, reply::ok);
+    } else {
+      show(view);
+    }
   }
 
-  private static String cursorOf(MarketClaim last) {
-    String key =
-        String.join("\n", last.client().value(), last.account().value(), last.reference().value());
+  private static String cursorOf(MarketClaim.Place next) {
+    String key = next.number() + "\n" + next.share() + "\n" + next.client().value();
     return Base64.getUrlEncoder().withoutPadding().encodeToString(key.getBytes(UTF_8));
   }
 
-  private static MarketClaim claimAt(ActionId id, String cursor) {
-    String[] key = new String(Base64.getUrlDecoder().decode(cursor), UTF_8).split("\n", 3);
-    if (key.length < 3) {
+  private static MarketClaim.Place placeOf(String cursor) {
+    String key = new String(Base64.getUrlDecoder().decode(cursor), UTF_8);
+    if (!key.matches("\\d{1,18}\n\\d{1,9}\n.+")) {
       throw new IllegalArgumentException("this is no page's next");
     }
-    return new MarketClaim(
-        id, new ClientId(key[0]), new Reference(key[2]), new AccountPath(key[1]), 0, 0, false);
+    String[] fields = key.split("\n", 3);
+    return new MarketClaim.Place(
+        new ClientId(fields[2]), Long.parseLong(fields[0]), Integer.parseInt(fields[1]));
   }
 
   public void announce(ByteBuf body) {

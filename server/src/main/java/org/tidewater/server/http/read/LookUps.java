@@ -169,6 +169,6 @@ public final class LookUps {
           null,
           "one leg of a part is booked, and its other is still to come" + AS_IT_STANDS);
     }
-    return caller.view(client, instruction, consistency);
+    return caller.lookUp(client, instruction, consistency);
   }
 }
