@@ -7,7 +7,6 @@ import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
-import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.context.Context;
@@ -117,8 +116,7 @@ final class Parts {
     } else if (trees.hasOpenRecords(child)) {
       return Refusal.CHILD_HAS_WORK;
     }
-    boolean isInDoubt = rebuild.whyUnreadable(AccountPath.omnibusOf(child), _ -> true) != null;
-    return isInDoubt || actions.owes(child) ? Refusal.CHILD_IS_OWED : null;
+    return rebuild.mayOwe(child) || actions.owes(child) ? Refusal.CHILD_IS_OWED : null;
   }
 
   long usedBytes() {
