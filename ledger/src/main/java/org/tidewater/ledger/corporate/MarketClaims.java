@@ -205,7 +205,7 @@ public final class MarketClaims {
     hasInheritance = register.all().values().stream().anyMatch(one -> !one.inherited.isEmpty());
   }
 
-  public Section section() {
+  Section section() {
     return Section.flat("market-claims", this::write, this::restore);
   }
 
