@@ -8,8 +8,8 @@ import org.tidewater.protocol.wire.ByteWriter;
  * When a trade by name was struck, as both sides have it. Market claims go by this.
  *
  * @param tradeDay the trade date that either side stated, or 0
- * @param matchedMillis when its taker chose the ticket. Only a trade with no settlement date has
- *     the same time at both sides
+ * @param matchedMillis when its taker chose the ticket. An issuer that was not told has another
+ *     time, which gives the same claims
  */
 public record Struck(int tradeDay, long matchedMillis) {
   /** An earlier release made the match, or the books that had it were lost. */

@@ -28,7 +28,7 @@ public interface RecordDates {
     return false;
   }
 
-  /** Whether a record time of this security has passed, and may yet give rise to market claims. */
+  /** Whether a record time of this security is at hand, or may still give rise to market claims. */
   default boolean isInClaimPeriod(Asset security) {
     return false;
   }

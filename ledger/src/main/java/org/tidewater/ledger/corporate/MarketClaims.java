@@ -39,6 +39,9 @@ public final class MarketClaims {
   /** An action's positions are kept for at least this long after its claims have ceased. */
   private static final long FOLLOWED_MILLIS = 3 * SettlementDate.DAY_MILLIS;
 
+  /** The other party may already be past a record time. */
+  private static final long CLOCKS_APART_MILLIS = 60_000;
+
   private static final long PAGE_GAP_MILLIS = 2;
 
   private final Context context;
@@ -78,7 +81,11 @@ public final class MarketClaims {
 
   boolean isInClaimPeriod(Asset security) {
     Collection<Distribution> its = register.on(security);
-    return its != null && its.stream().anyMatch(one -> ruleOf(one).isLate(context.nowMillis()));
+    long nowMillis = context.nowMillis();
+    return its != null
+        && its.stream()
+            .map(this::ruleOf)
+            .anyMatch(rule -> rule.isLate(nowMillis) || rule.isLate(nowMillis + CLOCKS_APART_MILLIS));
   }
 
   void finished(ClientId client, Instruction trade) {

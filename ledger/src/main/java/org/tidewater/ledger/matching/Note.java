@@ -42,7 +42,7 @@ sealed interface Note {
   /**
    * The taker asks for a ticket, for these times, and ends its own offer. It is not yet bound.
    *
-   * @param struck 0.6.0 sends padding in its place, and takes it for padding
+   * @param struck left out if it could bear on no market claim. 0.6.0 takes it for padding
    */
   record Take(
       HashLock hash, HashLock ownOffer, Deadline deadline, SettlementDate date, Mark mark, Struck struck)

@@ -22,7 +22,8 @@ public interface Principals {
   /** A taker has chosen its ticket, or an issuer has heard so. */
   void strike(int party, Struck struck);
 
-  Struck struck(int party);
+  /** Unknown if its issuer can do without. */
+  Struck struckToTell(int party, boolean hasTradeDate);
 
   /** An issuer puts both marks in its secret. Returns the hash of that. */
   HashLock bind(int party, Mark taker);

@@ -221,14 +221,21 @@ public final class Naming implements Principals, Pacer.Notes {
     return context.seals().hide(markOf(row.client(), row.reference(), row.ownSecret()), ticket);
   }
 
+  /** If a taker gives no time, no record time lies between its issuer's arrival and the match. */
   @Override
   public void strike(int party, Struck struck) {
-    table.at(party).strike(struck);
+    InstructionRow row = table.at(party);
+    row.strike(struck.isKnown() ? struck : new Struck(0, row.instructedMillis()));
   }
 
+  /** Every byte of a TAKE costs the pair's channel some of its rate. */
   @Override
-  public Struck struck(int party) {
-    return table.at(party).struck();
+  public Struck struckToTell(int party, boolean hasTradeDate) {
+    InstructionRow row = table.at(party);
+    boolean matters =
+        row.kind() == Kind.TRADE
+            && (hasTradeDate || context.recordDates().isInClaimPeriod(row.asset(row.securities())));
+    return matters ? row.struck() : Struck.UNKNOWN;
   }
 
   @Override
