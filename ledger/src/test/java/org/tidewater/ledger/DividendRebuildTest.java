@@ -5,10 +5,6 @@ import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
-import org.tidewater.protocol.value.Scope;
-import org.tidewater.protocol.value.Ticket;
-import org.tidewater.ledger.command.Result;
-import org.tidewater.ledger.command.Reference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +20,9 @@ import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.command.Status;
@@ -41,8 +39,10 @@ import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Ticket;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.value.Via;
 
@@ -419,7 +419,8 @@ class DividendRebuildTest extends ActionFixture {
   void aSaleThatIsClaimedAfterALossHasItsMarketClaimAgain() {
     announce();
     Order order = Orders.sale(TestNetwork.split(TestNetwork.SHARE, 10), net.in(120_000), 0);
-    var sale = new Command.Instruct(TestNetwork.CLIENT, new Reference("sale"), order, net.drawSecret());
+    var sale =
+        new Command.Instruct(TestNetwork.CLIENT, new Reference("sale"), order, net.drawSecret());
     Ticket ticket = ((Result.Accepted) net.apply("alpha", sale)).instruction().ticket();
     passRecordTime();
     net.instruct("beta", TestNetwork.answer(ticket, Scope.NETWORK, 0));

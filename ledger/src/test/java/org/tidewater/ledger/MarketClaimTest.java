@@ -5,7 +5,6 @@ import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
-import org.tidewater.ledger.command.Side;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -22,6 +21,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.view.MarketClaim;
@@ -169,7 +169,10 @@ class MarketClaimTest extends NamedDesks {
     assertOwed(true, 37);
     Order.Settle taken = (Order.Settle) late.first.order();
     Order.Settle sent = taken.named(taken.names().reachedBy(null));
-    assertThat(net.apply("alpha", new Command.Instruct(CLIENT, late.first.reference(), sent, net.drawSecret())))
+    assertThat(
+            net.apply(
+                "alpha",
+                new Command.Instruct(CLIENT, late.first.reference(), sent, net.drawSecret())))
         .extracting(answer -> ((Result.Accepted) answer).instruction().ticket())
         .isEqualTo(late.ticket());
   }
@@ -212,7 +215,8 @@ class MarketClaimTest extends NamedDesks {
     MarketClaim.Place next = null;
     do {
       MarketClaim.Page page = net.ledgers.get("beta").marketClaims().page(ID, _ -> true, next, 160);
-      assertThat(page.claims().stream().mapToInt(claim -> claim.shares().size()).sum()).isEqualTo(160);
+      assertThat(page.claims().stream().mapToInt(claim -> claim.shares().size()).sum())
+          .isEqualTo(160);
       page.claims().forEach(claim -> paged.addAll(claim.shares()));
       next = page.next();
     } while (next != null);

@@ -122,8 +122,8 @@ public record CorporateAction(
    *
    * @param owes true if this account owes the amount to its counterparty, and false if it is owed
    *     it
-   * @param inDoubt the ledgers cannot tell whether the buyer was entitled, so the parties must agree
-   *     on that before they pay
+   * @param inDoubt the ledgers cannot tell whether the buyer was entitled, so the parties must
+   *     agree on that before they pay
    */
   public record Claim(
       String client,
@@ -131,11 +131,17 @@ public record CorporateAction(
       String account,
       String quantity,
       String amount,
-      boolean owes, @Nullable Boolean inDoubt) {}
+      boolean owes,
+      @Nullable Boolean inDoubt) {}
 
   /** The same claim, as a look-up of its trade shows it. */
   public record ClaimDue(
-      String corporateAction, String account, String currency, String amount, boolean owes, @Nullable Boolean inDoubt) {}
+      String corporateAction,
+      String account,
+      String currency,
+      String amount,
+      boolean owes,
+      @Nullable Boolean inDoubt) {}
 
   /** Some of them, by client, and then in the order in which they were listed. */
   public record Claims(

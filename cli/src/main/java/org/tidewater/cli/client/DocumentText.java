@@ -174,7 +174,8 @@ public final class DocumentText {
                         claim.path("owes").asBoolean() ? "owes" : "is owed",
                         claim.path("amount").asString(),
                         claim.path("currency").asString(),
-                        claim.path("corporate_action").asString(), claim.path("in_doubt").asBoolean(false) ? ", in doubt" : "")));
+                        claim.path("corporate_action").asString(),
+                        claim.path("in_doubt").asBoolean(false) ? ", in doubt" : "")));
       } else if (value.isArray()) {
         value.forEach(share ->
             addField(

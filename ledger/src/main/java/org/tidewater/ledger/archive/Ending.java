@@ -2,10 +2,10 @@ package org.tidewater.ledger.archive;
 
 import static java.util.Objects.requireNonNull;
 
-import org.tidewater.ledger.command.Instruction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.AsLost;
+import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
@@ -50,7 +50,17 @@ public record Ending(
     return new Instruction(
         reference,
         StoredOrder.order(stored, requireNonNull(hash), Abridgement.NONE),
-        hash, status, cancelRequested, 0, event, finishedMillis, timeline, null, match, takersDate, asLost);
+        hash,
+        status,
+        cancelRequested,
+        0,
+        event,
+        finishedMillis,
+        timeline,
+        null,
+        match,
+        takersDate,
+        asLost);
   }
 
   /** Its order, only if it went in parts. */

@@ -102,8 +102,7 @@ final class Outcomes {
     return run.isEmpty() || run.getFirst().instruction().event() == first ? run : List.of();
   }
 
-  List<StoredOutcome> onPage(
-      long page, StoredOutcome.Filter filter, Abridgement abridgement) {
+  List<StoredOutcome> onPage(long page, StoredOutcome.Filter filter, Abridgement abridgement) {
     List<StoredOutcome> wanted = new ArrayList<>();
     for (TapeReader records = tape.readPage(page); records.hasNext(); ) {
       StoredOutcome outcome = StoredOutcome.read(records.next(), filter, abridgement);

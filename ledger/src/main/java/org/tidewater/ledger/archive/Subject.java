@@ -1,6 +1,5 @@
 package org.tidewater.ledger.archive;
 
-import org.tidewater.protocol.value.ActionTerms;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Access;
@@ -14,6 +13,7 @@ import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.tape.Compact;
+import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.PartyName;

@@ -196,6 +196,8 @@ public record Match(
         (int) in.readVarint(),
         (flags & AMENDED) != 0 ? in.readVarint() : 0,
         (flags & IN_PARTS) != 0 ? Parts.read(in) : null,
-        (flags & STRUCK) != 0 ? Struck.read(in) : (flags & GUESSED) != 0 ? Struck.BY_GUESS : Struck.UNKNOWN);
+        (flags & STRUCK) != 0
+            ? Struck.read(in)
+            : (flags & GUESSED) != 0 ? Struck.BY_GUESS : Struck.UNKNOWN);
   }
 }

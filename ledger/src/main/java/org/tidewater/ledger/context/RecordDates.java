@@ -1,8 +1,8 @@
 package org.tidewater.ledger.context;
 
-import org.tidewater.ledger.command.Instruction;
-import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Instruction;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
 
@@ -33,7 +33,9 @@ public interface RecordDates {
     return false;
   }
 
-  /** The outcome of a trade in a security that it {@link #follows}, or of any that went in parts. */
+  /**
+   * The outcome of a trade in a security that it {@link #follows}, or of any that went in parts.
+   */
   default void finished(ClientId client, Instruction trade) {}
 
   /** At the depository: every attempt with a cut-off up to this time has ended, or is held. */

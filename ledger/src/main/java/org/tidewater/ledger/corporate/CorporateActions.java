@@ -2,9 +2,6 @@ package org.tidewater.ledger.corporate;
 
 import static java.util.Objects.requireNonNull;
 
-import org.tidewater.ledger.command.Instruction;
-import org.tidewater.ledger.command.ClientId;
-import org.tidewater.ledger.archive.Archive;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -13,12 +10,15 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.config.Role;

@@ -2,7 +2,6 @@ package org.tidewater.ledger.corporate;
 
 import static java.util.Objects.requireNonNull;
 
-import org.tidewater.ledger.view.MarketClaim;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -12,13 +11,11 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Accounts;
 import org.tidewater.ledger.book.Book;
-import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.table.Frozen;
 import org.tidewater.ledger.table.Salt;
-import org.tidewater.ledger.view.ActionView;
+import org.tidewater.ledger.view.MarketClaim;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageCodec;
 import org.tidewater.protocol.value.ActionId;

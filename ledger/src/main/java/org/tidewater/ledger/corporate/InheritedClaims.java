@@ -31,7 +31,8 @@ final class InheritedClaims {
     List<MarketClaim> claims = new ArrayList<>();
     trades.forEach((trade, shares) ->
         claims.add(
-            new MarketClaim(action, trade.client(), trade.reference(), trade.owes(), false, shares)));
+            new MarketClaim(
+                action, trade.client(), trade.reference(), trade.owes(), false, shares)));
     return claims;
   }
 

@@ -3,7 +3,6 @@ package org.tidewater.ledger.corporate;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import org.tidewater.ledger.config.Role;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Timers;
@@ -85,7 +85,8 @@ public final class MarketClaims {
     return its != null
         && its.stream()
             .map(this::ruleOf)
-            .anyMatch(rule -> rule.isLate(nowMillis) || rule.isLate(nowMillis + CLOCKS_APART_MILLIS));
+            .anyMatch(
+                rule -> rule.isLate(nowMillis) || rule.isLate(nowMillis + CLOCKS_APART_MILLIS));
   }
 
   void finished(ClientId client, Instruction trade) {
@@ -94,7 +95,8 @@ public final class MarketClaims {
 
   private void judge(Distribution one, ClientId client, Instruction trade) {
     MarketClaim claim = ruleOf(one).claimOf(client, trade);
-    if (claim != null && history.find(one.terms(), client, trade.reference(), trade.event()) == null) {
+    if (claim != null
+        && history.find(one.terms(), client, trade.reference(), trade.event()) == null) {
       history.add(one.terms(), claim, trade.event());
     }
   }

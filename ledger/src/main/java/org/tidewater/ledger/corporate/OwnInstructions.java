@@ -1,15 +1,10 @@
 package org.tidewater.ledger.corporate;
 
-import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.command.Reference;
 import org.tidewater.protocol.value.HashLock;
 
-/**
- * The trades and transfers that a ledger instructs by itself.
- */
+/** The trades and transfers that a ledger instructs by itself. */
 public interface OwnInstructions {
   ClientId CLIENT = new ClientId("corporate-actions");
 

@@ -368,7 +368,13 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
     Division.Progress before = division().progress();
     return before == null || lacksALeg()
         ? before
-        : before.after(new Match.Part(hash(), units(securities()), cashUnits(), decidedMillis(), lastCutoff().epochMillis()));
+        : before.after(
+            new Match.Part(
+                hash(),
+                units(securities()),
+                cashUnits(),
+                decidedMillis(),
+                lastCutoff().epochMillis()));
   }
 
   /** The direction of a trade's securities. */

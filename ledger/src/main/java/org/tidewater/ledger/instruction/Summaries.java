@@ -1,6 +1,5 @@
 package org.tidewater.ledger.instruction;
 
-import org.tidewater.ledger.command.Struck;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.agreement.AgreementRow.Pairing;
 import org.tidewater.ledger.archive.Ending;
@@ -8,6 +7,7 @@ import org.tidewater.ledger.command.AsLost;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Struck;
 import org.tidewater.ledger.instruction.InstructionRow.Course;
 
 /** What clients, the archive and snapshots are told of a row. */

@@ -1,17 +1,12 @@
 package org.tidewater.ledger.intake;
 
-import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
-import org.tidewater.ledger.command.Abridgement;
-import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.corporate.OwnInstructions;
 import org.tidewater.ledger.instruction.Footprint;
 import org.tidewater.ledger.instruction.HoldState;
-import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.InstructionTable;
 import org.tidewater.ledger.lifecycle.Arrivals;
 import org.tidewater.protocol.value.HashLock;

@@ -2,8 +2,6 @@ package org.tidewater.ledger.intake;
 
 import static java.util.Objects.requireNonNull;
 
-import org.tidewater.protocol.value.ReplyKey;
-import org.tidewater.protocol.value.Kind;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -44,9 +42,11 @@ import org.tidewater.ledger.rulebook.InstrumentList;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.ReplyKey;
 import org.tidewater.protocol.value.Ticket;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.value.Vouchers;

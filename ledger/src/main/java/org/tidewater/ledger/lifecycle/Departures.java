@@ -1,7 +1,5 @@
 package org.tidewater.ledger.lifecycle;
 
-import org.tidewater.protocol.value.Kind;
-import org.tidewater.ledger.context.RecordDates;
 import org.tidewater.ledger.admission.StartGate;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.Ending;
@@ -10,6 +8,7 @@ import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.calendar.HeardDates;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.RecordDates;
 import org.tidewater.ledger.context.Sweeps;
 import org.tidewater.ledger.instruction.Driver;
 import org.tidewater.ledger.instruction.Dues;
@@ -23,6 +22,7 @@ import org.tidewater.ledger.naming.Naming;
 import org.tidewater.ledger.oversight.Oversight;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.Kind;
 
 /** Records a party's outcome, and then frees its row. */
 public record Departures(

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.lifecycle;
 
-import org.tidewater.ledger.command.Struck;
 import java.util.List;
 import org.tidewater.ledger.agreement.AgreementRow.Pairing;
 import org.tidewater.ledger.attempt.AttemptRow.Getting;
@@ -15,6 +14,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.OrderCodec;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Struck;
 import org.tidewater.ledger.instruction.Division;
 import org.tidewater.ledger.instruction.EarlierVersions;
 import org.tidewater.ledger.instruction.HoldState;
@@ -164,7 +164,10 @@ final class InstructionCodec {
     out.writeInt(row.original()).writeEnum(row.pairing()).writeVarint(row.lastGuessEndMillis());
     out.writeBoolean(row.asksToCancel()).writeBoolean(row.counterpartyCancels());
     out.writeByte(
-        (row.hasBid() ? 1 : 0) | (row.wasAnsweredLate() ? 2 : 0) | (row.isDivided() ? DIVIDED : 0) | (row.struck().isKnown() ? STRUCK : 0));
+        (row.hasBid() ? 1 : 0)
+            | (row.wasAnsweredLate() ? 2 : 0)
+            | (row.isDivided() ? DIVIDED : 0)
+            | (row.struck().isKnown() ? STRUCK : 0));
     Summaries.agreed(row).write(row.instructedDeadlineMillis(), out);
     if (row.isDivided()) {
       row.division().write(out);

@@ -1,7 +1,7 @@
 package org.tidewater.ledger.matching;
 
-import org.tidewater.ledger.command.Struck;
 import org.tidewater.ledger.command.MatchTerms;
+import org.tidewater.ledger.command.Struck;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.seal.Mark;
 import org.tidewater.ledger.seal.PartOffer;
@@ -45,12 +45,18 @@ sealed interface Note {
    * @param struck left out if it could bear on no market claim. 0.6.0 takes it for padding
    */
   record Take(
-      HashLock hash, HashLock ownOffer, Deadline deadline, SettlementDate date, Mark mark, Struck struck)
+      HashLock hash,
+      HashLock ownOffer,
+      Deadline deadline,
+      SettlementDate date,
+      Mark mark,
+      Struck struck)
       implements Note {
     /** Padding begins with 0, so this does not. Beside a date, a parcel has room for no time. */
     private void writeStruck(ByteWriter out) {
       if (struck.isKnown()) {
-        out.writeByte(((struck.tradeDay() >> Byte.SIZE) + 1) & 0xff).writeByte(struck.tradeDay() & 0xff);
+        out.writeByte(((struck.tradeDay() >> Byte.SIZE) + 1) & 0xff)
+            .writeByte(struck.tradeDay() & 0xff);
         if (!date.isStated()) {
           out.writeVarint(struck.matchedMillis());
         }
@@ -58,7 +64,12 @@ sealed interface Note {
     }
 
     private static Take read(
-        HashLock hash, HashLock ownOffer, Deadline deadline, SettlementDate date, Mark mark, ByteReader rest) {
+        HashLock hash,
+        HashLock ownOffer,
+        Deadline deadline,
+        SettlementDate date,
+        Mark mark,
+        ByteReader rest) {
       int first = rest.remaining() == 0 ? 0 : rest.readByte();
       Struck struck =
           first == 0
@@ -109,7 +120,8 @@ sealed interface Note {
         // Shorter, so that one with a date still fits in one parcel.
         take.ownOffer().write(out.writeByte(11));
         take.date().write(out.writeVarint(take.deadline().epochMillis()));
-        take.writeStruck(out.writeVarint(take.mark().version()).writeVarint(take.mark().reference()));
+        take.writeStruck(
+            out.writeVarint(take.mark().version()).writeVarint(take.mark().reference()));
       }
       case Take take -> {
         take.ownOffer().write(out.writeByte(3));
@@ -155,7 +167,14 @@ sealed interface Note {
         yield new Offer(hash, terms, answers);
       }
       case 2 -> new Withdraw(hash, readLater(in));
-      case 3 -> Take.read(hash, HashLock.read(in), Deadline.read(in), SettlementDate.read(in), Mark.read(in), in);
+      case 3 ->
+          Take.read(
+              hash,
+              HashLock.read(in),
+              Deadline.read(in),
+              SettlementDate.read(in),
+              Mark.read(in),
+              in);
       case 4 -> new Confirm(hash, in.readLong(), HashLock.read(in));
       case 5 -> new Cancel(hash);
       case 6 -> new Answer(hash, in.readLong(), in.readBoolean(), readLater(in));
@@ -163,7 +182,14 @@ sealed interface Note {
       case 8 -> new Invite(hash, in.readVarint());
       case 9 -> new Hint(hash, MatchTerms.read(in));
       case 10 -> new Replace(hash, in.readLong());
-      case 11 -> Take.read(hash, HashLock.read(in), new Deadline(in.readVarint()), SettlementDate.read(in), new Mark(in.readVarint(), in.readVarint()), in);
+      case 11 ->
+          Take.read(
+              hash,
+              HashLock.read(in),
+              new Deadline(in.readVarint()),
+              SettlementDate.read(in),
+              new Mark(in.readVarint(), in.readVarint()),
+              in);
       case 23 -> new Split(hash, PartOffer.read(in));
       default -> throw new MalformedException("no such note");
     };

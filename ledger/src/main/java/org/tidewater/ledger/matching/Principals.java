@@ -1,8 +1,8 @@
 package org.tidewater.ledger.matching;
 
-import org.tidewater.ledger.command.Struck;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Match;
+import org.tidewater.ledger.command.Struck;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.seal.Mark;
 import org.tidewater.ledger.seal.PartOffer;

@@ -3,7 +3,6 @@ package org.tidewater.ledger.naming;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import org.tidewater.ledger.command.Struck;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
@@ -25,6 +24,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.command.Struck;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.instruction.Driver;

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.pool;
 
-import org.tidewater.ledger.command.Struck;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -24,6 +23,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Struck;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.wire.ByteWriter;

@@ -3,10 +3,7 @@ package org.tidewater.ledger.view;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.AccountPath;
-import org.tidewater.ledger.command.ClientId;
-import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Revision;
-import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.LedgerName;
 

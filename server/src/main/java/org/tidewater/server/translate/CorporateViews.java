@@ -2,9 +2,6 @@ package org.tidewater.server.translate;
 
 import static java.util.Objects.requireNonNull;
 
-import org.tidewater.ledger.view.MarketClaim;
-import org.tidewater.ledger.LedgerReader;
-import java.util.stream.Stream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
@@ -12,10 +9,9 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.CorporateAction;
@@ -24,6 +20,7 @@ import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.api.text.Decimals;
 import org.tidewater.api.text.Times;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
@@ -31,14 +28,13 @@ import org.tidewater.ledger.command.CorporateAction.Announce;
 import org.tidewater.ledger.command.CorporateAction.Correct;
 import org.tidewater.ledger.command.CorporateAction.Pay;
 import org.tidewater.ledger.command.Instruction;
-import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
-import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.corporate.ActionReader;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.ledger.view.ActionView;
+import org.tidewater.ledger.view.MarketClaim;
 import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Asset;
@@ -225,14 +221,16 @@ public final class CorporateViews {
   }
 
   public static Stream<CorporateAction.Claim> view(MarketClaim claim, ActionTerms terms) {
-    return claim.shares().stream().map(share -> new CorporateAction.Claim(
-        claim.client().value(),
-        claim.reference().value(),
-        share.account().value(),
-        Decimals.format(terms.security(), share.quantity()),
-        Decimals.format(terms.currency(), share.amount()),
-        claim.owes(),
-        claim.isInDoubt() ? true : null));
+    return claim.shares().stream()
+        .map(share ->
+            new CorporateAction.Claim(
+                claim.client().value(),
+                claim.reference().value(),
+                share.account().value(),
+                Decimals.format(terms.security(), share.quantity()),
+                Decimals.format(terms.currency(), share.amount()),
+                claim.owes(),
+                claim.isInDoubt() ? true : null));
   }
 
   /** The figure of a payment or a correction, with its decimals. Null for any other request. */

@@ -2,13 +2,13 @@ package org.tidewater.server.translate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.tidewater.ledger.command.Struck;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tidewater.api.json.Matching;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Struck;
 import org.tidewater.ledger.view.Notices.Notice;
 
 class MatchViewsTest {

@@ -86,7 +86,9 @@ final class DurabilityJudge implements ClientHistory.Listener {
         : told;
   }
 
-  /** A ledger adds its route's level, and may add when it issued its ticket, which no client states. */
+  /**
+   * A ledger adds its route's level, and may add when it issued its ticket, which no client states.
+   */
   private Order asTaken(SimulatedParty party, Order sent, Order told) {
     int highest =
         cluster.group(party.ledger()).stream()
@@ -94,7 +96,9 @@ final class DurabilityJudge implements ClientHistory.Listener {
             .max()
             .orElseThrow();
     return sent instanceof Order.Settle order && told instanceof Order.Settle taken
-        ? order.onRoute(Math.min(taken.level(), highest)).named(order.names().reachedBy(taken.names().replyKey()))
+        ? order
+            .onRoute(Math.min(taken.level(), highest))
+            .named(order.names().reachedBy(taken.names().replyKey()))
         : sent;
   }
 

@@ -2,7 +2,6 @@ package org.tidewater.simulator.oracle;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.tidewater.ledger.command.Struck;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.AccountPath;
@@ -17,6 +16,7 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Struck;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
@@ -59,7 +59,8 @@ class MatchJudgeTest {
             false,
             0,
             0,
-            null, Struck.UNKNOWN);
+            null,
+            Struck.UNKNOWN);
     Instruction shown =
         new Instruction(
             new Reference(ledger + cash),

@@ -1,6 +1,5 @@
 package org.tidewater.server.http.caller;
 
-import org.tidewater.api.json.CorporateAction;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.CorporateAction;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.Json;
@@ -138,13 +138,21 @@ public record Caller(
   /** The same with its market claims, which are read from disk. */
   public InstructionState lookUp(ClientId owner, Instruction instruction, Consistency consistency) {
     try {
-      return view(owner, instruction, consistency, CorporateViews.claimDue(replica().inspect(), owner, instruction));
+      return view(
+          owner,
+          instruction,
+          consistency,
+          CorporateViews.claimDue(replica().inspect(), owner, instruction));
     } catch (PageLostException e) {
       throw new ApiException(ErrorCode.UNAVAILABLE, null, "this replica is repairing its history");
     }
   }
 
-  private InstructionState view(ClientId owner, Instruction instruction, Consistency consistency, @Nullable List<CorporateAction.ClaimDue> claimDue) {
+  private InstructionState view(
+      ClientId owner,
+      Instruction instruction,
+      Consistency consistency,
+      @Nullable List<CorporateAction.ClaimDue> claimDue) {
     LedgerReader books = replica().inspect();
     return InstructionViews.state(
         owner,

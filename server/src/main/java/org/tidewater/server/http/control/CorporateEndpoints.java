@@ -24,14 +24,13 @@ import org.tidewater.ledger.command.CorporateAction.Tried;
 import org.tidewater.ledger.command.CorporateAction.Unread;
 import org.tidewater.ledger.command.CorporateAction.Withdraw;
 import org.tidewater.ledger.command.Field;
-import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.view.ActionView;
-import org.tidewater.ledger.view.MarketClaim;
 import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
+import org.tidewater.ledger.view.MarketClaim;
 import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Amount;
@@ -124,20 +123,27 @@ public record CorporateEndpoints(Request request, Reply reply) {
     ActionId id = askedId();
     MarketClaim.Place from = request.parameter("cursor", CorporateEndpoints::placeOf);
     int limit = Math.min(request.pageSize(), MOST_ROWS);
-    Function<LedgerReader, Object> view = books -> {
-      ActionView action = find(books, id);
-      MarketClaim.Page page =
-          books.marketClaims().page(id, client -> request.caller().mayFollow(client, books), from, limit);
-      if (page == null) {
-        throw new ApiException(
-            ErrorCode.UNAVAILABLE, null, "the ledger is still going through its earlier trades");
-      }
-      return new CorporateAction.Claims(
-          CorporateViews.terms(action, viewer()),
-          page.claims().stream().flatMap(one -> CorporateViews.view(one, action.terms())).toList(),
-          page.next() == null ? null : cursorOf(page.next()),
-          request.consistency());
-    };
+    Function<LedgerReader, Object> view =
+        books -> {
+          ActionView action = find(books, id);
+          MarketClaim.Page page =
+              books
+                  .marketClaims()
+                  .page(id, client -> request.caller().mayFollow(client, books), from, limit);
+          if (page == null) {
+            throw new ApiException(
+                ErrorCode.UNAVAILABLE,
+                null,
+                "the ledger is still going through its earlier trades");
+          }
+          return new CorporateAction.Claims(
+              CorporateViews.terms(action, viewer()),
+              page.claims().stream()
+                  .flatMap(one -> CorporateViews.view(one, action.terms()))
+                  .toList(),
+              page.next() == null ? null : cursorOf(page.next()),
+              request.consistency());
+        };
     if (from != null && request.consistency() == Consistency.FRESH) {
       ReadEndpoints.fresh(request.caller(), view, reply, reply::ok);
     } else {
