@@ -15,6 +15,7 @@ import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
@@ -26,6 +27,7 @@ import org.tidewater.ledger.posting.JournalLines;
 import org.tidewater.ledger.posting.Postings;
 import org.tidewater.ledger.view.ActionView;
 import org.tidewater.ledger.view.Alarm;
+import org.tidewater.ledger.view.MarketClaim;
 import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Amount;
@@ -165,6 +167,15 @@ abstract class ActionFixture extends RebuildFixture {
 
   List<ActionView.Entitlement> entitlements(String ledger) {
     return net.ledgers.get(ledger).corporateActions().entitlements(ID, null, null, 100).rows();
+  }
+
+  List<MarketClaim> claims(String ledger) {
+    return net.ledgers.get(ledger).marketClaims().page(ID, _ -> true, null, 1_000).claims();
+  }
+
+  List<MarketClaim> claimsOf(String ledger, Reference reference) {
+    Ledger books = net.ledgers.get(ledger);
+    return books.marketClaims().of(TestNetwork.CLIENT, books.lookUp(TestNetwork.CLIENT, reference));
   }
 
   /** What the journal shows that corporate actions have credited to each client's account. */

@@ -1,15 +1,10 @@
 package org.tidewater.ledger.corporate;
 
-import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.command.Reference;
 import org.tidewater.protocol.value.HashLock;
 
-/**
- * The trades and transfers that a ledger instructs by itself, and what it asks about its desks'.
- */
+/** The trades and transfers that a ledger instructs by itself. */
 public interface OwnInstructions {
   ClientId CLIENT = new ClientId("corporate-actions");
 
@@ -18,9 +13,4 @@ public interface OwnInstructions {
 
   /** Whether one of them plays that part under this hash, and has no outcome yet. */
   boolean isOpen(HashLock hash, boolean holdsSecret);
-
-  /** A desk's instruction that is being booked, with its order in brief. */
-  record Trade(Order.Settle order, long instructedMillis) {}
-
-  @Nullable Trade find(ClientId client, Reference reference);
 }

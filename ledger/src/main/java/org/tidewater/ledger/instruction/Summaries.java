@@ -7,6 +7,7 @@ import org.tidewater.ledger.command.AsLost;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Struck;
 import org.tidewater.ledger.instruction.InstructionRow.Course;
 
 /** What clients, the archive and snapshots are told of a row. */
@@ -79,7 +80,15 @@ public final class Summaries {
         row.counterpartyCancels(),
         row.original(),
         earlier == null ? 0 : earlier.replacedMillis(),
-        progress == null ? null : progress.done().ending(rest));
+        progress == null ? null : progress.done().ending(rest),
+        struck(row));
+  }
+
+  private static Struck struck(InstructionRow row) {
+    if (!row.isMatched()) {
+      return Struck.UNKNOWN;
+    }
+    return row.isGuessing() || row.pairing() == Pairing.WAITING ? Struck.BY_GUESS : row.struck();
   }
 
   private static Match.Agreed asKnown(Match.Agreed agreed, Division.@Nullable Progress progress) {

@@ -42,9 +42,11 @@ import org.tidewater.ledger.rulebook.InstrumentList;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.ReplyKey;
 import org.tidewater.protocol.value.Ticket;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.value.Vouchers;
@@ -95,6 +97,26 @@ public final class Vetting {
   /** An order that has passed, as the ledger keeps it. */
   public Order.Settle asTaken(Order.Settle order) {
     return names.resolve(order.onRoute(context.levels().ofTickets()));
+  }
+
+  /**
+   * The same for a new one. With no date, only its ticket can tell the buyer that a sale was struck
+   * after a record time, and so has no market claim.
+   */
+  Order.Settle asTakenNow(Order.Settle order) {
+    Order.Settle taken = asTaken(order);
+    boolean tellsItsTime =
+        context.recordDates().hasAny()
+            && taken.securities() != null
+            && context.recordDates().isInClaimPeriod(taken.securities().asset())
+            && taken.kind() == Kind.TRADE
+            && taken.holdsSecret()
+            && taken.byName() == null
+            && !taken.date().isStated()
+            && taken.level() > 0;
+    return tellsItsTime
+        ? taken.named(taken.names().reachedBy(ReplyKey.ofIssue(context.nowMillis())))
+        : taken;
   }
 
   /** {@code drawn} is the hash of the secret that came with it, if it holds one. */

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.CorporateAction;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.Json;
@@ -131,6 +132,27 @@ public record Caller(
    * its work for other desks.
    */
   public InstructionState view(ClientId owner, Instruction instruction, Consistency consistency) {
+    return view(owner, instruction, consistency, null);
+  }
+
+  /** The same with its market claims, which are read from disk. */
+  public InstructionState lookUp(ClientId owner, Instruction instruction, Consistency consistency) {
+    try {
+      return view(
+          owner,
+          instruction,
+          consistency,
+          CorporateViews.claimDue(replica().inspect(), owner, instruction));
+    } catch (PageLostException e) {
+      throw new ApiException(ErrorCode.UNAVAILABLE, null, "this replica is repairing its history");
+    }
+  }
+
+  private InstructionState view(
+      ClientId owner,
+      Instruction instruction,
+      Consistency consistency,
+      @Nullable List<CorporateAction.ClaimDue> claimDue) {
     LedgerReader books = replica().inspect();
     return InstructionViews.state(
         owner,
@@ -138,7 +160,7 @@ public record Caller(
         replica().agreedMillis(),
         consistency,
         mayFollow(owner, books),
-        CorporateViews.claimDue(books.corporateActions(), owner, instruction));
+        claimDue);
   }
 
   public void require(Rights needed, @Nullable String field) {
