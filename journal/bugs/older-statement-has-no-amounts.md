@@ -18,4 +18,4 @@ It now comes from the same account's cash posting for that settlement, if the st
 
 ## Test
 
-`StatementIsoTest`.
+`StatementApiTest.aTradeThatIsNoLongerKeptHasTheCashThatItsAccountBooked`.

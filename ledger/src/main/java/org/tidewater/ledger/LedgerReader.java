@@ -28,6 +28,7 @@ import org.tidewater.ledger.context.Closures;
 import org.tidewater.ledger.context.Levels;
 import org.tidewater.ledger.context.TotalsRule;
 import org.tidewater.ledger.corporate.ActionReader;
+import org.tidewater.ledger.corporate.MarketClaims;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.liquidity.PausePolicies;
@@ -139,6 +140,9 @@ public interface LedgerReader {
 
   OldInstructions oldInstructions();
 
+  /** Whether some instructions that the latest loss ended may be kept no longer. */
+  boolean mayHaveForgottenLostWork();
+
   Rebuild rebuild();
 
   Closures closures();
@@ -204,6 +208,8 @@ public interface LedgerReader {
   PausePolicies pausePolicies();
 
   ActionReader corporateActions();
+
+  MarketClaims marketClaims();
 
   Pauses.WhenAllShort pausesWhenAllShort(@Nullable AccountPath account);
 

@@ -95,7 +95,7 @@ final class Parts {
             rebuild,
             own ->
                 new CorporateActions(
-                    context, book, links, trees::holdersOfSecurities, rebuild, own));
+                    context, book, archive, links, trees::holdersOfSecurities, rebuild, own));
     actions = parties.actions();
     context.heed(actions);
     reception = parties.reception();

@@ -51,6 +51,8 @@ class LongStatementTest {
     assertThat(Writer.messagesOf(securities)).hasSize(3);
     assertThat(textsOf(securities, "PstngAmt><Amt Ccy=\"USD\"")).hasSize(BLOCKS * FUNDS);
 
+    assertThat(textsOf(securities, "Dpstry><Id><NmAndAdr><Nm")).hasSize(BLOCKS * FUNDS);
+
     String cash = live.succeed("statement --ledger alder --format camt054 " + ACCOUNT);
     assertThat(textsOf(cash, "MsgId")).hasSize(2).doesNotHaveDuplicates();
     assertThat(textsOf(cash, "LastPgInd")).containsExactly("false", "true");

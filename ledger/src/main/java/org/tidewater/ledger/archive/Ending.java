@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.AsLost;
+import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
@@ -42,6 +43,24 @@ public record Ending(
     byte[] stored = StoredOrder.encode(reference, order, scratch);
     return new Ending(
         reference, stored, 1, null, false, 0, status, false, null, null, null, SettlementDate.NONE);
+  }
+
+  /** Of a trade or a transfer, as the archive will give it back. */
+  public Instruction asOutcome(long event, long finishedMillis) {
+    return new Instruction(
+        reference,
+        StoredOrder.order(stored, requireNonNull(hash), Abridgement.NONE),
+        hash,
+        status,
+        cancelRequested,
+        0,
+        event,
+        finishedMillis,
+        timeline,
+        null,
+        match,
+        takersDate,
+        asLost);
   }
 
   /** Its order, only if it went in parts. */

@@ -102,8 +102,7 @@ final class Outcomes {
     return run.isEmpty() || run.getFirst().instruction().event() == first ? run : List.of();
   }
 
-  private List<StoredOutcome> onPage(
-      long page, StoredOutcome.Filter filter, Abridgement abridgement) {
+  List<StoredOutcome> onPage(long page, StoredOutcome.Filter filter, Abridgement abridgement) {
     List<StoredOutcome> wanted = new ArrayList<>();
     for (TapeReader records = tape.readPage(page); records.hasNext(); ) {
       StoredOutcome outcome = StoredOutcome.read(records.next(), filter, abridgement);
@@ -123,6 +122,10 @@ final class Outcomes {
       tape.forgetBefore(end);
       index.forgetBefore(tape.extent().first());
     }
+    return spans.weight();
+  }
+
+  long weight() {
     return spans.weight();
   }
 

@@ -88,7 +88,7 @@ public record Intake(
     } else if (answer != null) {
       return answer;
     }
-    Refusal full = whyFull(archive.trim());
+    Refusal full = whyFull(archive.trim(context.limits().keptInstructions() - footprint.weight()));
     if (full != null || oversight.list().isOutOfTurn()) {
       return new Result.Refused(full != null ? full : Refusal.OUT_OF_TURN, Field.NONE);
     }
@@ -176,7 +176,7 @@ public record Intake(
         return reallocate(request);
       }
       case Order.Settle settle -> {
-        Order.Settle taken = vetting.asTaken(settle);
+        Order.Settle taken = vetting.asTakenNow(settle);
         return start(request.with(taken), taken, drawn);
       }
       case Order.Move move -> {

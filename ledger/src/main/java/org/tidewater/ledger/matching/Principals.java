@@ -2,6 +2,7 @@ package org.tidewater.ledger.matching;
 
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Match;
+import org.tidewater.ledger.command.Struck;
 import org.tidewater.ledger.pair.Counterparty;
 import org.tidewater.ledger.seal.Mark;
 import org.tidewater.ledger.seal.PartOffer;
@@ -17,6 +18,12 @@ public interface Principals {
 
   /** What it leaves in the secret of a trade with this ticket. */
   Mark markOf(int party, HashLock ticket);
+
+  /** A taker has chosen its ticket, or an issuer has heard so. */
+  void strike(int party, Struck struck);
+
+  /** Unknown if its issuer can do without. */
+  Struck struckToTell(int party, boolean hasTradeDate);
 
   /** An issuer puts both marks in its secret. Returns the hash of that. */
   HashLock bind(int party, Mark taker);

@@ -12,6 +12,7 @@ import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Seal;
+import org.tidewater.protocol.value.Via;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -114,7 +115,9 @@ final class Bookkeeper {
         holder instanceof Child child ? child.link.sent() + 1 : 0,
         new Receipt(
             new Cutoff(record.cutoffMillis()),
-            record.via(),
+            holder instanceof Holder.Owner owner && record.isPayment() && owner.isReallocated()
+                ? new Via(owner.code())
+                : record.via(),
             above,
             decision,
             /* returned= */ null,

@@ -1,5 +1,17 @@
 package org.tidewater.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.ByteArrayOutputStream;
+import java.util.Collections;
+import org.tidewater.api.json.Consistency;
+import org.tidewater.files.iso.Writer;
+import org.tidewater.files.iso.StatementPage.Shares;
+import org.tidewater.ledger.posting.StatementQuery;
+import org.tidewater.ledger.posting.StatementReader;
+import org.tidewater.ledger.rulebook.Rulebook;
+import org.tidewater.server.statement.StatementIso;
+import org.tidewater.server.statement.StatementViews;
+import org.tidewater.server.translate.PublishedMarket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -276,6 +288,39 @@ class StatementApiTest {
     // Page 1 has fund/a and other, and page 2 fund/b and other.
     assertThat(String.join(" ", textsOf(all, "<(Frst|Intrmy|Fnl)>")))
         .isEqualTo("Frst Fnl Frst Intrmy Frst Fnl Intrmy Fnl");
+  }
+
+  @Test
+  void aTradeThatIsNoLongerKeptHasTheCashThatItsAccountBooked() {
+    var query = new StatementQuery(null, null, 0, 1);
+    var heading = StatementViews.heading(rig.csd.config().name(), query, 1, 1, Consistency.FRESH, null);
+    ByteArrayOutputStream xml = new ByteArrayOutputStream();
+    Writer.many(
+        xml,
+        out -> {
+          StatementIso pages =
+              new StatementIso(
+                  out,
+                  Statement.Format.SEMT017,
+                  new PublishedMarket(Rulebook.UNPUBLISHED),
+                  Instant.EPOCH,
+                  (movements, _) -> Collections.nCopies(movements.size(), Shares.NONE),
+                  () -> new StatementReader(rig.csd.postings(), query));
+          pages.open(heading, List.of());
+          pages.add(traded("sale-1", "fund/a", ApiRig.ISIN, "-210"));
+          pages.add(traded("sale-2", "fund/a", ApiRig.ISIN, "-1"));
+          pages.add(traded("sale-2", "fund/b", "USD", "31.50"));
+          pages.add(traded("sale-1", "fund/a", "USD", "6615.00"));
+          pages.close(heading, List.of());
+        });
+
+    assertThat(textsOf(xml.toString(UTF_8), "<(?:Amt Ccy=\"USD\"|TxAddtlDtls)>([^<]+)"))
+        .containsExactly("6615.00", "No cash for this trade is booked beside it");
+  }
+
+  private static Statement.Movement traded(String reference, String account, String asset, String amount) {
+    return new Statement.Movement(
+        "2026-03-02T09:00:00.000Z", null, account, asset, amount, "0", "trade", "desk", reference, reference, null, null, null, null);
   }
 
   private static List<String> textsOf(String xml, String pattern) {

@@ -16,6 +16,7 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Struck;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
@@ -58,7 +59,8 @@ class MatchJudgeTest {
             false,
             0,
             0,
-            null);
+            null,
+            Struck.UNKNOWN);
     Instruction shown =
         new Instruction(
             new Reference(ledger + cash),
@@ -116,7 +118,7 @@ class MatchJudgeTest {
   @Test
   void norByTheDenialOfASideThatHasExpired() {
     Instruction sale = sale(Status.CANCELLED).instruction();
-    Match match = new Match(sale.match().agreed(), false, true, 0, 0, null);
+    Match match = new Match(sale.match().agreed(), false, true, 0, 0, null, Struck.UNKNOWN);
     Instruction shown =
         new Instruction(
             sale.reference(),
