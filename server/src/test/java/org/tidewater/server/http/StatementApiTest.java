@@ -1,21 +1,11 @@
 package org.tidewater.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.ByteArrayOutputStream;
-import java.util.Collections;
-import org.tidewater.api.json.Consistency;
-import org.tidewater.files.iso.Writer;
-import org.tidewater.files.iso.StatementPage.Shares;
-import org.tidewater.ledger.posting.StatementQuery;
-import org.tidewater.ledger.posting.StatementReader;
-import org.tidewater.ledger.rulebook.Rulebook;
-import org.tidewater.server.statement.StatementIso;
-import org.tidewater.server.statement.StatementViews;
-import org.tidewater.server.translate.PublishedMarket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -26,6 +16,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
@@ -36,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.client.StatementRequest;
 import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.CredentialRequest;
 import org.tidewater.api.json.CredentialRole;
 import org.tidewater.api.json.ErrorCode;
@@ -44,6 +36,8 @@ import org.tidewater.api.json.Json;
 import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.Statement;
 import org.tidewater.api.text.Tokens;
+import org.tidewater.files.iso.StatementPage.Shares;
+import org.tidewater.files.iso.Writer;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
@@ -51,11 +45,17 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.posting.StatementQuery;
+import org.tidewater.ledger.posting.StatementReader;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
+import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.server.statement.Period;
+import org.tidewater.server.statement.StatementIso;
+import org.tidewater.server.statement.StatementViews;
+import org.tidewater.server.translate.PublishedMarket;
 
 /** Statements through the API, as JSON and CSV, for the whole ledger and for one desk. */
 @Timeout(120)
@@ -293,7 +293,8 @@ class StatementApiTest {
   @Test
   void aTradeThatIsNoLongerKeptHasTheCashThatItsAccountBooked() {
     var query = new StatementQuery(null, null, 0, 1);
-    var heading = StatementViews.heading(rig.csd.config().name(), query, 1, 1, Consistency.FRESH, null);
+    var heading =
+        StatementViews.heading(rig.csd.config().name(), query, 1, 1, Consistency.FRESH, null);
     ByteArrayOutputStream xml = new ByteArrayOutputStream();
     Writer.many(
         xml,
@@ -318,9 +319,23 @@ class StatementApiTest {
         .containsExactly("6615.00", "No cash for this trade is booked beside it");
   }
 
-  private static Statement.Movement traded(String reference, String account, String asset, String amount) {
+  private static Statement.Movement traded(
+      String reference, String account, String asset, String amount) {
     return new Statement.Movement(
-        "2026-03-02T09:00:00.000Z", null, account, asset, amount, "0", "trade", "desk", reference, reference, null, null, null, null);
+        "2026-03-02T09:00:00.000Z",
+        null,
+        account,
+        asset,
+        amount,
+        "0",
+        "trade",
+        "desk",
+        reference,
+        reference,
+        null,
+        null,
+        null,
+        null);
   }
 
   private static List<String> textsOf(String xml, String pattern) {
