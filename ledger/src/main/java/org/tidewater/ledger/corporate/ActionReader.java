@@ -1,10 +1,14 @@
 package org.tidewater.ledger.corporate;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
@@ -16,6 +20,7 @@ import org.tidewater.ledger.view.ActionView.Wait;
 import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionStage;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Vouchers;
 
 /**
  * What may be asked about corporate actions, on the ledger's own thread. Nothing here changes it.
@@ -63,6 +68,28 @@ public final class ActionReader {
     return one == null ? null : viewOf(one);
   }
 
+  /**
+   * Each action's status for the accounts within {@code top}. The ledger's own status would tell a
+   * desk that holds nothing whether another desk does.
+   */
+  public Function<ActionId, ActionView.Status> statusWithin(AccountPath top) {
+    List<Account> accounts = new ArrayList<>();
+    return id -> {
+      Distribution one = requireNonNull(register.find(id));
+      if (one.stage() != ActionStage.DUE || one.pass == Distribution.Pass.DONE) {
+        return statusOf(one, true);
+      }
+      if (accounts.isEmpty()) {
+        book.paths(top, null, MOST_SCANNED).forEach(path -> accounts.add(book.get(path)));
+      }
+      return statusOf(
+          one,
+          accounts.size() < MOST_SCANNED
+              && !certainty.mayHideAPosition(one)
+              && accounts.stream().allMatch(account -> one.positions().of(account) == 0));
+    };
+  }
+
   /** The security in which that action's proceeds go down the tree. */
   public @Nullable Asset voucherOf(ActionId id) {
     Distribution one = register.find(id);
@@ -88,6 +115,7 @@ public final class ActionReader {
         position,
         one.hasEnded() ? one.paid : one.terms().proceedsOf(position),
         one.paid,
+        unsold(one, payer),
         whyWaiting(one),
         notices.children().stream()
             .map(Link::neighbour)
@@ -95,6 +123,16 @@ public final class ActionReader {
             .toList(),
         payer == null ? null : payer.neighbour(),
         one.revision);
+  }
+
+  private @Nullable Long unsold(Distribution one, @Nullable Link payer) {
+    if (one.stage() != ActionStage.DUE || !Vouchers.isOne(till.paidIn(one))) {
+      return null;
+    }
+    return notices.children().stream()
+        .filter(child -> !child.equals(payer))
+        .mapToLong(child -> book.omnibusOf(child.neighbour()).balance(one.voucher()))
+        .sum();
   }
 
   private static ActionView.Status statusOf(Distribution one, boolean isPaid) {

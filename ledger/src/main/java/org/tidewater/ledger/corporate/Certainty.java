@@ -37,6 +37,14 @@ record Certainty(Context context, Book book, Rebuild rebuild, Notices notices, T
             && (isInstitution() || ownPosition(one) != 0));
   }
 
+  /** Whether an account that shows no position may yet turn out to have had one. */
+  boolean mayHideAPosition(Distribution one) {
+    return isUnconfirmed(one)
+        || context.nowMillis() <= one.terms().recordMillis()
+        || rebuild.mayLackLegOf(null, one.terms().security())
+        || (one.toldPosition != Distribution.UNTOLD && !addsUp(one));
+  }
+
   /** Why this child must wait, or null. */
   @Nullable Wait ofChild(Distribution one, Link child) {
     long position = one.positions().of(book.omnibusOf(child.neighbour()));

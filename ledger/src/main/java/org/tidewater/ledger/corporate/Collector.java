@@ -44,6 +44,9 @@ final class Collector {
   private static final long FIRST_REPEAT_MILLIS = 1_000;
   private static final int ATTEMPTS_A_TICKET = 6;
 
+  /** A fund asks its parent for the cash of so many actions at a time. */
+  private static final int MOST_ASKED = 200;
+
   /** An instruction of this ledger's whose ticket is repeated until it ends. */
   private record Asking(Message.Present ticket, long nextMillis, long gapMillis) {}
 
@@ -54,6 +57,7 @@ final class Collector {
   private final Till till;
   private final IncomeCash incomeCash;
   private final Sales sales;
+  private final FundDebts debts;
   private final OwnInstructions instructions;
   private final Map<HashLock, Asking> asking = new TreeMap<>();
 
@@ -70,8 +74,10 @@ final class Collector {
       Notices notices,
       Till till,
       Sales sales,
+      FundDebts debts,
       OwnInstructions instructions) {
     this.sales = sales;
+    this.debts = debts;
     this.context = context;
     this.book = book;
     this.rebuild = rebuild;
@@ -84,8 +90,12 @@ final class Collector {
   /** Follows a posting of vouchers to {@code income}, after {@link Sales#posted}. */
   void posted(Asset voucher, long amount) {
     long gapMillis = Pieces.gapMillis(sales.draw("gap", voucher));
-    sellsFromMillis.put(
-        voucher, context.nowMillis() + gapMillis + (amount > 0 ? GATHER_MILLIS : 0));
+    if (amount > 0) {
+      // Or proceeds that kept coming would put off every sale.
+      sellsFromMillis.putIfAbsent(voucher, context.nowMillis() + GATHER_MILLIS + gapMillis);
+    } else {
+      sellsFromMillis.put(voucher, context.nowMillis() + gapMillis);
+    }
   }
 
   /** Asks for the cash that these actions need. Returns when it is next to be called. */
@@ -195,7 +205,9 @@ final class Collector {
     boolean isAsking = true;
     for (Distribution one : due) {
       Secret secret = one.secret;
-      if (secret != null && !asking.containsKey(context.hasher().hash(secret))) {
+      if (asking.size() >= MOST_ASKED) {
+        break;
+      } else if (secret != null && !asking.containsKey(context.hasher().hash(secret))) {
         Amount amount = new Amount(one.terms().proceedsOf(one.toldPosition));
         Split cash = Split.of(one.terms().currency(), amount, till.incomePath());
         Order.Settle order =
@@ -205,7 +217,7 @@ final class Collector {
                 && ask("receipt", order, secret, cash.leg());
       }
     }
-    return isAsking ? Timers.NEVER : context.nowMillis() + FIRST_REPEAT_MILLIS;
+    return isAsking && asking.size() < MOST_ASKED ? Timers.NEVER : context.nowMillis() + FIRST_REPEAT_MILLIS;
   }
 
   private Deadline deadline() {
@@ -259,23 +271,22 @@ final class Collector {
   }
 
   /** Pays a fund that asks for just what it is owed, under the hash that it was given. */
-  void pay(LedgerName fund, Message.Present ticket, List<Distribution> due) {
-    for (Distribution one : due) {
-      if (one.owesFund(fund, ticket.leg().amount().units())
-          && ticket.leg().asset().equals(one.terms().currency())
-          && hashOf(one, fund).equals(ticket.hash())
-          && isNew(ticket)) {
-        Order.Settle order =
-            new Order.Settle(
-                Side.DELIVER,
-                null,
-                Split.of(ticket.leg().asset(), ticket.leg().amount(), till.incomePath()),
-                ticket.deadline(),
-                Scope.internal(0),
-                0,
-                new Ticket(ticket.hash(), true, null, ticket.leg(), ticket.deadline()));
-        var _ = start("payment", order, null, ticket.hash());
-      }
+  void pay(LedgerName fund, Message.Present ticket) {
+    FundDebts.Debt debt = debts.find(ticket.hash(), ticket.leg().amount().units());
+    if (debt != null
+        && debt.fund().equals(fund)
+        && ticket.leg().asset().equals(debt.action().terms().currency())
+        && isNew(ticket)) {
+      Order.Settle order =
+          new Order.Settle(
+              Side.DELIVER,
+              null,
+              Split.of(ticket.leg().asset(), ticket.leg().amount(), till.incomePath()),
+              ticket.deadline(),
+              Scope.internal(0),
+              0,
+              new Ticket(ticket.hash(), true, null, ticket.leg(), ticket.deadline()));
+      var _ = start("payment", order, null, ticket.hash());
     }
   }
 
@@ -285,10 +296,6 @@ final class Collector {
         && ticket.deadline().epochMillis() - nowMillis <= ATTEMPTS_A_TICKET * ticketMillis()
         && !instructions.isOpen(ticket.hash(), false)
         && rebuild.suspense().legsUnder(ticket.hash()).isEmpty();
-  }
-
-  HashLock hashOf(Distribution one, LedgerName fund) {
-    return context.hasher().hash(notices.secretOf(one, fund));
   }
 
   void write(ByteWriter out) {

@@ -48,6 +48,9 @@ public final class CorporateActions implements RecordDates {
   /** Nothing tells it when a rebuild's doubt ends, so it looks again this often. */
   private static final long LOOK_MILLIS = 1_000;
 
+  /** A review visits every open action, so it waits a millisecond for each so many of them. */
+  private static final int ACTIONS_A_MILLI = 50;
+
   private final Context context;
   private final Book book;
   private final Watch watch;
@@ -57,6 +60,7 @@ public final class CorporateActions implements RecordDates {
   private final Depository depository;
   private final Till till;
   private final Certainty certainty;
+  private final FundDebts debts;
   private final Payout payout;
   private final IncomeCash incomeCash;
   private final LatePauses latePauses;
@@ -91,13 +95,14 @@ public final class CorporateActions implements RecordDates {
     depository = new Depository(context, book, register, notices);
     till = new Till(context, book);
     certainty = new Certainty(context, book, rebuild, notices, till);
-    payout = new Payout(context, book, register, notices, till, certainty);
+    debts = new FundDebts(context, notices);
+    payout = new Payout(context, book, register, notices, till, certainty, debts);
     incomeCash = new IncomeCash(context, till);
     latePauses = new LatePauses(context, book, register, payout, till);
     sales = new Sales(context, book, rebuild, till);
-    collector = new Collector(context, book, rebuild, notices, till, sales, instructions);
+    collector = new Collector(context, book, rebuild, notices, till, sales, debts, instructions);
     fundPayments =
-        new FundPayments(context, book, rebuild, register, notices, till, collector, sales);
+        new FundPayments(context, book, rebuild, register, notices, till, debts, sales);
     claims = new MarketClaims(context, register, instructions);
     corrections = new Corrections(book, register, payout, certainty);
     reader =
@@ -211,7 +216,7 @@ public final class CorporateActions implements RecordDates {
     Asset currency = Vouchers.currencyOf(ticket.leg().asset());
     if (context.config().role() == Role.INSTITUTION) {
       if (!isFromParent) {
-        collector.pay(sender.neighbour(), ticket, register.open());
+        collector.pay(sender.neighbour(), ticket);
       } else if (currency != null && !context.config().isFund()) {
         collector.buy(ticket, currency);
       }
@@ -382,7 +387,7 @@ public final class CorporateActions implements RecordDates {
   }
 
   private void wake() {
-    nextMillis = Math.min(nextMillis, context.nowMillis());
+    nextMillis = Math.min(nextMillis, context.nowMillis() + register.openCount() / ACTIONS_A_MILLI);
   }
 
   public long nextTimerMillis() {
@@ -412,9 +417,11 @@ public final class CorporateActions implements RecordDates {
     } else if (context.config().role() == Role.DEPOSITORY) {
       looksAgain |= !sales.handDownPurchases(depository::payerOf);
     }
-    latePauses.follow(incomeCash.setCashAside(due(), mayLackSales));
-    dueMillis = Math.min(dueMillis, collects ? collector.run(due(), mayLackSales) : Timers.NEVER);
-    dueMillis = Math.min(dueMillis, Math.min(payout.run(due()), latePauses.tidy()));
+    List<Distribution> due = due();
+    latePauses.follow(incomeCash.setCashAside(due, mayLackSales));
+    long askMillis = collects ? collector.run(due, mayLackSales) : Timers.NEVER;
+    dueMillis = Math.min(dueMillis, Math.max(askMillis, nowMillis + due.size() / ACTIONS_A_MILLI));
+    dueMillis = Math.min(dueMillis, Math.min(payout.run(due), latePauses.tidy()));
     held.set(0);
     for (Distribution one : due()) {
       Wait wait = payout.whyWaiting(one);
@@ -446,13 +453,22 @@ public final class CorporateActions implements RecordDates {
         } else {
           dueMillis = Math.min(dueMillis, paymentMillis);
         }
-      } else if (!payout.hasProceeds(one)
-          && notices.parent() != null
-          && !context.config().isFund()) {
+      } else if (awaitsProceeds(one)) {
         syncFromMillis = Math.min(syncFromMillis, paymentMillis - SYNC_LEAD_MILLIS);
       }
     }
     return syncFromMillis > nowMillis ? Math.min(dueMillis, syncFromMillis) : dueMillis;
+  }
+
+  private boolean awaitsProceeds(Distribution one) {
+    return !payout.hasProceeds(one) && notices.parent() != null && !context.config().isFund();
+  }
+
+  /** A position of zero earns nothing, and a SYNC would tell the parent that somebody reads. */
+  private boolean mayBeCredited(Distribution one) {
+    return one.terms().paymentMillis() - SYNC_LEAD_MILLIS <= context.nowMillis()
+        && awaitsProceeds(one)
+        && (one.positions().sum() != 0 || one.doubtsSettlements());
   }
 
   /**
@@ -461,7 +477,11 @@ public final class CorporateActions implements RecordDates {
    */
   public @Nullable LedgerName syncTarget(Tree tree) {
     Link parent =
-        tree == Tree.SECURITIES && context.nowMillis() >= syncFromMillis ? notices.parent() : null;
+        tree == Tree.SECURITIES
+                && context.nowMillis() >= syncFromMillis
+                && register.stream().anyMatch(this::mayBeCredited)
+            ? notices.parent()
+            : null;
     return parent == null ? null : parent.neighbour();
   }
 
@@ -514,6 +534,7 @@ public final class CorporateActions implements RecordDates {
 
   private void restore(ByteReader in) {
     register.restore(in);
+    debts.restore(register);
     nextMillis = in.readLong();
     syncFromMillis = in.readLong();
     held.set(in.readLong());

@@ -20,39 +20,46 @@ record FundPayments(
     Register register,
     Notices notices,
     Till till,
-    Collector collector,
+    FundDebts debts,
     Sales sales) {
   /** A transfer has just been booked to {@code income}. */
   void posted(Cause.Proof proof, long amount, boolean isRebuilt) {
-    for (Distribution one : register.open()) {
-      if (amount > 0 && proof.secret().equals(one.secret)) {
-        one.secret = null;
-      } else if (amount < 0 && one.stage() == ActionStage.DUE) {
-        for (Link fund : unpaidFunds(one)) {
-          // Only lost books can have paid what these have yet to offer.
-          if ((isRebuilt || one.owesFund(fund.neighbour(), -amount))
-              && notices.secretOf(one, fund.neighbour()).equals(proof.secret())) {
-            notePaid(one, fund, -amount);
-          }
-        }
+    if (amount > 0) {
+      register.stream()
+          .filter(one -> proof.secret().equals(one.secret))
+          .forEach(one -> one.secret = null);
+      return;
+    }
+    HashLock hash = context.hasher().hash(proof.secret());
+    FundDebts.Debt debt = debts.find(hash, -amount);
+    if (debt != null) {
+      notePaid(debt.action(), debt.fund(), -amount);
+    } else if (isRebuilt) {
+      // Only lost books can have paid what these have yet to offer.
+      for (Distribution one : register.open()) {
+        unpaidFunds(one).stream()
+            .filter(fund -> debts.hashOf(one, fund).equals(hash))
+            .forEach(fund -> notePaid(one, fund, -amount));
       }
     }
   }
 
-  private List<Link> unpaidFunds(Distribution one) {
-    return notices.children().stream().filter(fund -> !one.hasPaid(fund.neighbour())).toList();
+  private List<LedgerName> unpaidFunds(Distribution one) {
+    return notices.children().stream()
+        .map(Link::neighbour)
+        .filter(fund -> one.stage() == ActionStage.DUE && !one.hasPaid(fund))
+        .toList();
   }
 
-  private void notePaid(Distribution one, Link fund, long units) {
-    LedgerName name = fund.neighbour();
+  private void notePaid(Distribution one, LedgerName name, long units) {
     one.paid += units;
-    if (!one.fundsOwed.remove(name)) {
+    if (!debts.remove(one, name)) {
       // Only the lost books had told it. If it was lost too, it needs that word again.
       long position = Math.max(0, one.positions().of(book.omnibusOf(name)));
       register.change(one, () -> one.children.put(name, position));
-      if (notices.hasTold(fund)) {
-        context.later(() -> notices.sendProceeds(one, fund));
-      }
+      notices.children().stream()
+          .filter(fund -> fund.neighbour().equals(name) && notices.hasTold(fund))
+          .forEach(fund -> context.later(() -> notices.sendProceeds(one, fund)));
     }
   }
 
@@ -69,12 +76,12 @@ record FundPayments(
         arePlaced &= sales.place(hash, _ -> till.incomePath());
         one.secret = rebuild.suspense().wasAllocated(hash) ? null : one.secret;
       }
-      for (Link fund : one.stage() == ActionStage.DUE ? unpaidFunds(one) : List.<Link>of()) {
-        HashLock hash = collector.hashOf(one, fund.neighbour());
+      for (LedgerName fund : unpaidFunds(one)) {
+        HashLock hash = debts.hashOf(one, fund);
         arePlaced &= sales.place(hash, _ -> till.incomePath());
         for (Settlement leg : rebuild.suspense().legsUnder(hash)) {
           // An operator has charged it to another account.
-          if (rebuild.suspense().allocatedTo(leg) != null && !one.hasPaid(fund.neighbour())) {
+          if (rebuild.suspense().allocatedTo(leg) != null && !one.hasPaid(fund)) {
             notePaid(one, fund, leg.leg().amount().units());
           }
         }

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.protocol.value.Asset;
@@ -25,17 +27,25 @@ record IncomeCash(Context context, Till till) {
     Map<Asset, Long> owed = owedFor(due);
     List<Distribution> waiting =
         due.stream().filter(one -> !one.isFunded() && one.secret == null).toList();
+    // Those whose earliest action lacks cash. What they raise is kept for it.
+    Set<Asset> behind = new TreeSet<>();
     for (Distribution one : waiting) {
       long left = till.left(one);
       long cash = spare.getOrDefault(one.terms().currency(), 0L);
       long raised = owed.getOrDefault(one.voucher(), 0L) - till.unsold(one.voucher());
       // Beyond what its own vouchers have raised, it may take what somebody has put there by hand.
       long byHand = mayLackSales ? 0 : cash - raisedByOthers(one.voucher(), owed);
+      if (behind.contains(one.voucher())) {
+        byHand -= raisedBy(one.voucher(), owed);
+        raised = 0;
+      }
       if (context.config().role() != Role.INSTITUTION
           || left <= Math.max(0, Math.max(Math.min(cash, raised), byHand))) {
         one.fundedMillis = Math.max(1, context.nowMillis());
         spare.merge(one.terms().currency(), -left, Long::sum);
         owed.merge(one.voucher(), -left, Long::sum);
+      } else {
+        behind.add(one.voucher());
       }
     }
     return waiting.stream().filter(Distribution::isFunded).toList();
@@ -73,14 +83,18 @@ record IncomeCash(Context context, Till till) {
     return owed;
   }
 
-  /** A voucher that is locked counts as sold, since the cash of a sale may come first. */
   private long raisedByOthers(Asset voucher, Map<Asset, Long> owed) {
     Asset currency = requireNonNull(Vouchers.currencyOf(voucher));
     return owed.entrySet().stream()
         .filter(other ->
             !other.getKey().equals(voucher) && currency.equals(Vouchers.currencyOf(other.getKey())))
-        .mapToLong(other -> Math.max(0, other.getValue() - unlocked(other.getKey())))
+        .mapToLong(other -> raisedBy(other.getKey(), owed))
         .reduce(0, Collector::sum);
+  }
+
+  /** A voucher that is locked counts as sold, since the cash of a sale may come first. */
+  private long raisedBy(Asset voucher, Map<Asset, Long> owed) {
+    return Math.max(0, owed.getOrDefault(voucher, 0L) - unlocked(voucher));
   }
 
   private long unlocked(Asset voucher) {

@@ -3,7 +3,9 @@ package org.tidewater.ledger.corporate;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Account;
@@ -29,12 +31,18 @@ final class Payout {
 
   static final long STEP_MILLIS = 10;
 
+  private record Holder(AccountPath path, Account account) {}
+
   private final Context context;
   private final Book book;
   private final Register register;
   private final Notices notices;
   private final Till till;
   private final Certainty certainty;
+  private final FundDebts debts;
+
+  /** For the pass that is under way. */
+  private @Nullable Holders holders;
 
   /** The last account that the pass has paid. */
   private @Nullable AccountPath cursor;
@@ -50,13 +58,15 @@ final class Payout {
       Register register,
       Notices notices,
       Till till,
-      Certainty certainty) {
+      Certainty certainty,
+      FundDebts debts) {
     this.context = context;
     this.book = book;
     this.register = register;
     this.notices = notices;
     this.till = till;
     this.certainty = certainty;
+    this.debts = debts;
   }
 
   /**
@@ -148,7 +158,7 @@ final class Payout {
     long units = one.terms().proceedsOf(position);
     Asset asset = till.paidIn(one);
     if (units > 0 && isInstitution()) {
-      one.fundsOwed.add(name);
+      debts.add(one, name);
     } else if (units > till.available(asset)) {
       return;
     } else if (units > 0) {
@@ -181,15 +191,23 @@ final class Payout {
     if (served.isEmpty() || !hasRoom()) {
       return false;
     }
-    int most = Math.max(1, steps / served.size());
+    holders = holders != null ? holders : new Holders(served, context.salt());
+    holders.catchUp();
+    int most = Math.max(1, steps);
     List<AccountPath> paths = book.paths(null, cursor, most);
-    List<Account> accounts = paths.stream().map(book::get).toList();
-    for (Distribution one : served) {
-      pay(one, paths, accounts);
+    Map<Distribution, List<Holder>> owed = new IdentityHashMap<>();
+    int visited = 0;
+    for (int left = most; left > 0 && visited < paths.size(); visited++) {
+      Holder holder = new Holder(paths.get(visited), book.get(paths.get(visited)));
+      List<Distribution> its = holder.path().isOmnibus() ? List.of() : holders.of(holder.account());
+      its.forEach(one -> owed.computeIfAbsent(one, _ -> new ArrayList<>()).add(holder));
+      left -= Math.max(its.size(), holders.stepsFor(holder.account()));
     }
-    cursor = paths.size() < most ? null : paths.getLast();
+    served.stream().filter(owed::containsKey).forEach(one -> pay(one, requireNonNull(owed.get(one))));
+    cursor = visited == paths.size() && visited < most ? null : paths.get(visited - 1);
     if (cursor == null) {
       served.forEach(one -> one.pass = Distribution.Pass.DONE);
+      holders = null;
     }
     return true;
   }
@@ -199,20 +217,18 @@ final class Payout {
     return context.memory().hasRoomForAccount();
   }
 
-  private void pay(Distribution one, List<AccountPath> paths, List<Account> accounts) {
+  private void pay(Distribution one, List<Holder> owed) {
     Asset asset = till.paidIn(one);
     long left = Math.min(till.left(one), till.available(asset));
-    long[] shares = new long[paths.size()];
+    long[] shares = new long[owed.size()];
     long sum = 0;
     for (int place = 0; place < shares.length; place++) {
-      if (!paths.get(place).isOmnibus()) {
-        long share = one.terms().proceedsOf(one.positions().of(accounts.get(place)));
-        shares[place] = Math.min(share, left - sum);
-        sum += shares[place];
-        if (shares[place] < share) {
-          // A settlement that nobody knew of has come to light since the pass began.
-          context.raise(Alarm.PROCEEDS_DIFFER);
-        }
+      long share = one.terms().proceedsOf(one.positions().of(owed.get(place).account()));
+      shares[place] = Math.min(share, left - sum);
+      sum += shares[place];
+      if (shares[place] < share) {
+        // A settlement that nobody knew of has come to light since the pass began.
+        context.raise(Alarm.PROCEEDS_DIFFER);
       }
     }
     till.takeOut(one, asset, sum);
@@ -222,8 +238,8 @@ final class Payout {
     }
     for (int place = 0; place < shares.length; place++) {
       if (shares[place] > 0) {
-        till.credit(
-            accounts.get(place), asset, shares[place], Till.causeOf(one, paths.get(place), 0, 0));
+        Holder holder = owed.get(place);
+        till.credit(holder.account(), asset, shares[place], Till.causeOf(one, holder.path(), 0, 0));
       }
     }
   }

@@ -107,6 +107,15 @@ final class Positions {
     return null;
   }
 
+  int savedCount() {
+    return rows.size();
+  }
+
+  /** The account of the position that was saved after so many others. */
+  int savedAccount(int earlier) {
+    return (int) new Saved(rows, earlier).get(ACCOUNT);
+  }
+
   long heapBytes() {
     return (long) SAVED_BYTES * rows.size();
   }

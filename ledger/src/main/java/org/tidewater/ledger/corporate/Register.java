@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Accounts;
 import org.tidewater.ledger.book.Book;
@@ -77,6 +78,15 @@ final class Register {
   /** Those that have not ended. It is a copy, so they may end meanwhile. */
   List<Distribution> open() {
     return List.copyOf(open.values());
+  }
+
+  /** The same with no copy, so none may end meanwhile. */
+  Stream<Distribution> stream() {
+    return open.values().stream();
+  }
+
+  int openCount() {
+    return open.size();
   }
 
   /** At the depository: whether an action that it has forgotten had this id. */

@@ -18,6 +18,8 @@ import org.tidewater.protocol.value.LedgerName;
  * @param position the sum of the positions. Before the record time it is what is held now
  * @param proceeds what that earns, in minor units. At the depository it is the total to pay
  * @param paid how much of that has gone to accounts, children and fractions
+ * @param unsold at a ledger that pays in vouchers: how many of those its children have yet to sell,
+ *     from this action or another of the same paying ledger and currency
  * @param unpaidChildren once it is due, those that have yet to be paid
  * @param payingLedger at the depository only
  * @param revision of the positions, for a correction or a confirmation
@@ -29,6 +31,7 @@ public record ActionView(
     long position,
     long proceeds,
     long paid,
+    @Nullable Long unsold,
     ActionView.@Nullable Wait waitsFor,
     List<LedgerName> unpaidChildren,
     @Nullable LedgerName payingLedger,
