@@ -135,6 +135,8 @@ class DividendProofTest extends ActionFixture {
     assertThat(view("alpha").waitsFor()).isEqualTo(Wait.CONFIRMATION);
     assertThat(view("alpha").status()).isEqualTo(ActionView.Status.DUE);
     assertThat(view("alpha").isUnconfirmed()).isTrue();
+    assertThat(net.ledgers.get("alpha").corporateActions().statusWithin(OTHER).apply(ID))
+        .isEqualTo(ActionView.Status.DUE);
     net.restoreTwin("alpha");
   }
 

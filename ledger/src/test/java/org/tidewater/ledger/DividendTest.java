@@ -528,6 +528,37 @@ class DividendTest extends ActionFixture {
   }
 
   @Test
+  void butNotAboutAnActionInWhichTheLedgerHoldsNothing() {
+    announce();
+    passRecordTime();
+
+    assertThat(net.ledgers.get("alpha").syncTarget(Tree.SECURITIES, null)).isNotNull();
+    assertThat(net.ledgers.get("beta").syncTarget(Tree.SECURITIES, null)).isNull();
+  }
+
+  @Test
+  void aDeskThatHeldNothingIsNotToldThatAnotherWaitsForCash() {
+    announce();
+    payAndWait();
+
+    var actions = net.ledgers.get("alpha").corporateActions();
+    assertThat(actions.statusWithin(MAIN).apply(ID)).isEqualTo(ActionView.Status.DUE);
+    assertThat(actions.statusWithin(OTHER).apply(ID)).isEqualTo(ActionView.Status.PAID);
+  }
+
+  @Test
+  void thoseThatPayInVouchersShowHowManyAreUnsold() {
+    announce();
+    payAndWait();
+    assertThat(List.of(view("M").unsold(), view("cust1").unsold())).containsOnly(370L);
+    assertThat(view("alpha").unsold()).isNull();
+
+    fundAgent(1_000);
+    net.pass(30_000);
+    assertThat(List.of(view("M").unsold(), view("cust1").unsold())).containsOnly(0L);
+  }
+
+  @Test
   void announcingAndPayingNeedASecondPersonUnderFourEyes() {
     net.apply(
         "M", new Approving.SetRule(new ApprovalRule(true, false, false, List.of()), Revision.ANY));

@@ -132,18 +132,18 @@ final class ClientCalls {
 
   <T> void readFresh(
       Set<Tree> trees, Scope scope, Function<LedgerReader, T> query, Consumer<Answer<T>> done) {
-    readUnconfirmed(trees, scope, query, onceConfirmed(Failure.NOT_FRESH, done));
+    readUnconfirmed(trees, scope, false, query, onceConfirmed(Failure.NOT_FRESH, done));
   }
 
   <T> void readUnconfirmed(
-      Set<Tree> trees, Scope scope, Function<LedgerReader, T> query, Consumer<Answer<T>> done) {
+      Set<Tree> trees, Scope scope, boolean toTheRoot, Function<LedgerReader, T> query, Consumer<Answer<T>> done) {
     wake.run();
     member.noteClient();
     Consumer<Answer<Long>> held =
         barrier -> loop.later().accept(() -> runAfter(barrier, query, done));
     Failure failure = whyNotServing();
     if (failure == null) {
-      reads.add(trees, scope, loop.nowMillis() + Replica.TIMEOUT_MILLIS, held);
+      reads.add(trees, scope, toTheRoot, loop.nowMillis() + Replica.TIMEOUT_MILLIS, held);
     } else {
       held.accept(new Answer.Failed<>(failure));
     }

@@ -361,6 +361,7 @@ final class Leadership {
     barriers.read(
         request.trees(),
         request.scope(),
+        request.toTheRoot(),
         () -> {
           raft.attend(peer);
           long timeMillis = Math.max(raft.agreedMillis().orElse(0), ledger.nowMillis());

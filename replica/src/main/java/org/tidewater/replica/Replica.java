@@ -73,6 +73,12 @@ public interface Replica {
   void awaitFresh(Set<Tree> trees, Consumer<Answer<Boolean>> done);
 
   /**
+   * The same for securities, and for all that the depository has said of corporate actions. That
+   * comes with nothing open here, so every ledger on the way to it is asked.
+   */
+  void awaitNotices(Consumer<Answer<Boolean>> done);
+
+  /**
    * The time that a majority's clocks have reached, as far as this replica has heard. Answers go by
    * it, since this machine's clock may be the one wrong one.
    */

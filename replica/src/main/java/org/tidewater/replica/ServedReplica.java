@@ -61,7 +61,12 @@ final class ServedReplica implements Replica, Shipper.Owner {
 
   @Override
   public void awaitFresh(Set<Tree> trees, Consumer<Answer<Boolean>> done) {
-    clients.readUnconfirmed(trees, Scope.NETWORK, _ -> true, done);
+    clients.readUnconfirmed(trees, Scope.NETWORK, false, _ -> true, done);
+  }
+
+  @Override
+  public void awaitNotices(Consumer<Answer<Boolean>> done) {
+    clients.readUnconfirmed(Set.of(Tree.SECURITIES), Scope.NETWORK, true, _ -> true, done);
   }
 
   @Override

@@ -31,6 +31,16 @@ class ReadTest {
     assertThat(rig.sentSince(start)).noneMatch(frame -> frame.is(LinkFrame.Sync.class));
   }
 
+  @Test
+  void aReadOfCorporateActionsAsksEveryLedgerUpToTheDepository() {
+    rig.run(2_000);
+    assertThat(Rig.valueOf(rig.<Boolean>await(reader.replica()::awaitNotices))).isTrue();
+
+    rig.drop = frame -> frame.is(LinkFrame.Sync.class) && frame.to().ledger().equals(Rig.CSD);
+    assertThat(rig.<Boolean>await(reader.replica()::awaitNotices))
+        .isEqualTo(Rig.failed(Failure.NOT_FRESH));
+  }
+
   @ParameterizedTest
   @CsvSource({"true, 600000", "true, -600000", "false, 600000", "false, -600000"})
   void aFreshReadLearnsAnIdleLedgersTimeDespiteOneWrongClock(boolean atLeader, long errorMillis) {

@@ -107,7 +107,7 @@ class PrivacyTest {
                 ALICE,
                 sim.ledger("alice-custodian"),
                 frame ->
-                    frame instanceof LinkFrame.Sync(Tree tree, long nonce, Scope scope)
+                    frame instanceof LinkFrame.Sync(Tree tree, long nonce, Scope scope, _)
                         ? new LinkFrame.Sync(
                             tree, nonce ^ (sim.health("alice").accounts() > 2 ? 1 : 0), scope)
                         : frame);

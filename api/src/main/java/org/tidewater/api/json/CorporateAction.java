@@ -8,10 +8,14 @@ import org.jspecify.annotations.Nullable;
  * ledger's, and a desk is shown none of them.
  *
  * @param terms with both of its dates as the times that they came to
+ * @param status for a desk, that of its own accounts
  * @param late whether it is still unpaid here, a minute after its payment time
+ * @param unconfirmed true while the positions may be wrong, until an operator confirms them
  * @param position what the ledger held at the record time, or holds now if that is still to come
  * @param proceeds what that earns. At the depository it is the total that {@code pay} must state
  * @param paid how much of that has gone to accounts, children and fractions
+ * @param unsoldVouchers only where it is paid in vouchers, not in cash: the value of those that the
+ *     children have yet to sell, from this action or another of its paying ledger and currency
  * @param unpaidChildren only while it is due
  * @param actionRevision rises with each correction and confirmation
  */
@@ -19,9 +23,11 @@ public record CorporateAction(
     Terms terms,
     Status status,
     boolean late,
+    @Nullable Boolean unconfirmed,
     @Nullable String position,
     @Nullable String proceeds,
     @Nullable String paid,
+    @Nullable String unsoldVouchers,
     @Nullable Wait waitsFor,
     @Nullable List<String> unpaidChildren,
     @Nullable Long actionRevision) {
@@ -113,6 +119,7 @@ public record CorporateAction(
   /** Some accounts' parts, in order of account. A page may be empty, and still have a next. */
   public record Entitlements(
       Terms terms,
+      @Nullable Boolean unconfirmed,
       List<Entitlement> entitlements,
       @Nullable String next,
       Consistency consistency) {}

@@ -1,9 +1,11 @@
 package org.tidewater.cli.corporate;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.CorporateAction;
 import org.tidewater.api.json.CorporateAction.Terms;
 import org.tidewater.api.json.Json;
@@ -37,7 +39,7 @@ final class ActionText {
     List<List<String>> rows =
         actions.stream().map(one -> cells(one).subList(0, headings.size())).toList();
     return DocumentText.table(headings, rows, TERMS.size())
-        + actions.stream().map(ActionText::waiting).collect(Collectors.joining());
+        + actions.stream().map(one -> waiting(one) + unsold(one) + caveat(one.terms(), one.unconfirmed())).collect(Collectors.joining());
   }
 
   private static List<String> cells(CorporateAction action) {
@@ -49,9 +51,38 @@ final class ActionText {
         terms.rate() + " " + terms.currency(),
         terms.recordDate(),
         String.valueOf(terms.paymentDate()),
-        Json.name(action.status()) + (action.late() ? ", late" : ""),
+        status(action) + (action.late() ? ", late" : ""),
         String.valueOf(action.position()),
         String.valueOf(action.proceeds()));
+  }
+
+  private static String status(CorporateAction action) {
+    if (action.status() != CorporateAction.Status.PAID) {
+      return Json.name(action.status());
+    } else if (isZero(action.position())) {
+      return "paid, none held";
+    }
+    return action.unsoldVouchers() == null ? "paid" : "paid in vouchers";
+  }
+
+  private static boolean isZero(@Nullable String figure) {
+    return figure != null && new BigDecimal(figure).signum() == 0;
+  }
+
+  private static String unsold(CorporateAction action) {
+    return action.unsoldVouchers() == null
+            || isZero(action.unsoldVouchers())
+            || isZero(action.position())
+        ? ""
+        : "\n%s: its paying ledger has yet to give cash for vouchers worth %s %s."
+            .formatted(action.terms().id(), action.unsoldVouchers(), action.terms().currency());
+  }
+
+  static String caveat(Terms terms, @Nullable Boolean unconfirmed) {
+    return Boolean.TRUE.equals(unconfirmed)
+        ? "\nThe positions in %s are unconfirmed. They may be wrong until the ledger's operator has checked them."
+            .formatted(terms.id())
+        : "";
   }
 
   private static String waiting(CorporateAction action) {

@@ -23,7 +23,6 @@ import org.tidewater.cli.client.RelativeDeadline;
 import org.tidewater.files.instruct.CorporateActionFile;
 import org.tidewater.files.instruct.DateOrder;
 import org.tidewater.files.instruct.DecimalMark;
-import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.server.translate.CorporateViews;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -129,8 +128,7 @@ final class AnnounceCommand extends LedgerCommand {
 
   @Override
   protected boolean run(LedgerClient client) throws IOException {
-    // The ledger knows the calendar and the decimals. This finds what is wrong under any.
-    Consumer<Terms> check = terms -> CorporateViews.announcement(terms, Rulebook.UNPUBLISHED);
+    Consumer<Terms> check = CorporateViews::check;
     List<Terms> all =
         file == null
             ? List.of(typed(client))

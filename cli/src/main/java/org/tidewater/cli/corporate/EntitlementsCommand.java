@@ -53,13 +53,14 @@ final class EntitlementsCommand extends LedgerCommand {
     Entitlements last = readAll(client, all::add);
     List<String> headings = COLUMNS.stream().map(title -> title.toUpperCase(Locale.ROOT)).toList();
     print(
-        new Entitlements(last.terms(), all, null, last.consistency()),
+        new Entitlements(last.terms(), last.unconfirmed(), all, null, last.consistency()),
         ActionText.headline(last.terms())
             + "\n"
             + (all.isEmpty()
                 ? "No account here has a position."
                 : DocumentText.table(
                     headings, all.stream().map(EntitlementsCommand::cells).toList(), 2))
+            + ActionText.caveat(last.terms(), last.unconfirmed())
             + freshness.caveat());
     return true;
   }
@@ -69,8 +70,11 @@ final class EntitlementsCommand extends LedgerCommand {
     // Not closed, since that would close the caller's stream.
     CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(bytes);
     csv.writeRecord(COLUMNS);
-    readAll(client, row -> csv.writeRecord(cells(row)));
+    Entitlements last = readAll(client, row -> csv.writeRecord(cells(row)));
     csv.flush();
+    if (last.unconfirmed() != null) {
+      note(ActionText.caveat(last.terms(), true).strip());
+    }
   }
 
   /** Returns the last page. */

@@ -132,7 +132,8 @@ record ApiAccess(LedgerClient api, String client) implements LedgerAccess {
     List<CorporateAction> all = new ArrayList<>();
     String cursor = null;
     do {
-      CorporateAction.Page page = api.corporateActions().list(cursor, Consistency.FRESH).join();
+      // It follows a fresh read of the holdings. A SYNC would show the parent each step's length.
+      CorporateAction.Page page = api.corporateActions().list(cursor, Consistency.AS_IT_STANDS).join();
       all.addAll(page.actions());
       cursor = page.next();
     } while (cursor != null);

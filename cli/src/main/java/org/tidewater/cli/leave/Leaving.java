@@ -236,7 +236,7 @@ final class Leaving {
       left.add(describe(open));
     }
     for (CorporateAction action : old.corporateActions()) {
-      if (hasPosition(action)
+      if ((hasPosition(action) || action.unconfirmed() != null)
           && (action.status() == CorporateAction.Status.RECORDED
               || action.status() == CorporateAction.Status.DUE)) {
         left.add(

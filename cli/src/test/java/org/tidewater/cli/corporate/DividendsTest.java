@@ -90,6 +90,11 @@ class DividendsTest {
     assertThat(live.fail(isin + " --rate 2% --record-date 1h")).contains("no percentage");
     assertThat(live.fail(isin.replace("meridian", "harbor") + " --rate 1 --record-date 1h"))
         .contains("not_a_root");
+    // Only the ledger knows whether that day's cut-off is earlier.
+    live.succeed(
+        isin + " --rate 1 --record-date 2099-01-05 --payment-date 2099-01-05T20:00:00Z --dry-run");
+    assertThat(live.fail(isin + " --rate 1 --record-date 2099-01-05 --payment-date 2099-01-04"))
+        .contains("not before the record date");
     assertThat(live.succeed("corporate-action list --ledger alder"))
         .contains("no corporate action");
   }
@@ -175,6 +180,8 @@ class DividendsTest {
     assertThat(at(ALDER).waitsFor()).isEqualTo(Wait.CASH);
     assertThat(live.succeed("balances --ledger alder corporate-actions/income"))
         .contains("XVDUEUSD");
+    assertThat(live.succeed("corporate-action list --ledger harbor"))
+        .contains("paid in vouchers", "yet to give cash");
 
     restartLeader(HARBOR);
     live.succeed("open --ledger birch paying-agent");
@@ -221,6 +228,8 @@ class DividendsTest {
     allocateTheTrades();
     LiveNetwork.await("it asks for a word", () -> at(ALDER).waitsFor() == Wait.CONFIRMATION);
     assertThat(paid(ALDER, ACCOUNT)).isEmpty();
+    assertThat(live.succeed("corporate-action entitlements div-1 --as-it-stands --ledger alder"))
+        .contains("are unconfirmed");
 
     String correct = "corporate-action correct div-1 --ledger alder --account ";
     live.succeed(correct + DESK + " --position " + SET_ASIDE);

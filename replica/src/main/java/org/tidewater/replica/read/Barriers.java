@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.config.Branch;
+import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Tree;
@@ -31,7 +32,7 @@ public final class Barriers {
   private static final int MAX_READS = 30_000;
   private static final int MAX_SYNCS_OF_A_CHILD = 2_000;
 
-  private record Reach(Tree tree, Scope scope) {}
+  private record Reach(Tree tree, Scope scope, boolean toTheRoot) {}
 
   private final LedgerReader ledger;
   private final RaftGroup raft;
@@ -70,8 +71,8 @@ public final class Barriers {
   }
 
   /** Runs {@code fresh} when the books here are, or never. */
-  public void read(Set<Tree> trees, Scope scope, Runnable fresh) {
-    await(trees, scope, null, readQuota, fresh);
+  public void read(Set<Tree> trees, Scope scope, boolean toTheRoot, Runnable fresh) {
+    await(trees, scope, toTheRoot, null, readQuota, fresh);
   }
 
   public void receive(LinkEnd from, int replica, LinkFrame.Sync sync) {
@@ -82,6 +83,7 @@ public final class Barriers {
       await(
           EnumSet.of(sync.tree()),
           sync.scope(),
+          sync.toTheRoot(),
           asker,
           quotaOf(asker),
           () -> answer(from, replica, new LinkFrame.Synced(sync.nonce(), from.link().sent())));
@@ -91,7 +93,7 @@ public final class Barriers {
   /** Runs {@code current} if this leader is still the ledger's, for a neighbour that asks. */
   public void confirm(LinkEnd from, Runnable current) {
     LedgerName asker = from.link().neighbour();
-    await(Set.of(), Scope.NETWORK, asker, quotaOf(asker), current);
+    await(Set.of(), Scope.NETWORK, false, asker, quotaOf(asker), current);
   }
 
   private FreshnessWaiter.Quota quotaOf(LedgerName asker) {
@@ -115,6 +117,7 @@ public final class Barriers {
   private void await(
       Set<Tree> trees,
       Scope scope,
+      boolean toTheRoot,
       @Nullable LedgerName asker,
       FreshnessWaiter.Quota quota,
       Runnable reply) {
@@ -123,6 +126,7 @@ public final class Barriers {
           new FreshnessWaiter(
               trees,
               scope,
+              toTheRoot,
               asker,
               quota,
               () -> {
@@ -178,14 +182,19 @@ public final class Barriers {
       return;
     }
     for (Tree tree : Tree.values()) {
-      boolean relevant = waiter.covers(tree) && ledger.config().branch(tree) != null;
-      LedgerName target = relevant ? ledger.syncTarget(tree, waiter.asker()) : null;
+      Branch branch = ledger.config().branch(tree);
+      if (branch == null || !waiter.covers(tree)) {
+        continue;
+      }
+      LedgerName parent = waiter.goesToTheRoot() ? branch.parent() : null;
+      LedgerName target = parent != null ? parent : ledger.syncTarget(tree, waiter.asker());
       if (target != null) {
+        boolean toTheRoot = parent != null && ledger.levels().with(parent) >= Dialect.FOURTH_LEVEL;
         Scope above = waiter.scope().atParent();
         rounds
             .computeIfAbsent(
-                new Reach(tree, above),
-                _ -> new SyncRounds(tree, above, links.to(target), nonces.apply(target)))
+                new Reach(tree, above, toTheRoot),
+                _ -> new SyncRounds(tree, above, toTheRoot, links.to(target), nonces.apply(target)))
             .add(waiter);
       }
     }

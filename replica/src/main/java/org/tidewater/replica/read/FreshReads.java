@@ -29,9 +29,9 @@ public final class FreshReads {
   }
 
   /** {@code done} is given the barrier's index, once that is applied. */
-  public void add(Set<Tree> trees, Scope scope, long deadlineMillis, Consumer<Answer<Long>> done) {
+  public void add(Set<Tree> trees, Scope scope, boolean toTheRoot, long deadlineMillis, Consumer<Answer<Long>> done) {
     if (calls.size() < MAX_OPEN) {
-      calls.add(new Read(calls.nextId(), trees, scope, deadlineMillis, done));
+      calls.add(new Read(calls.nextId(), trees, scope, toTheRoot, deadlineMillis, done));
     } else {
       done.accept(new Answer.Failed<>(Failure.OVERLOADED));
     }
@@ -72,19 +72,21 @@ public final class FreshReads {
   private static final class Read extends LeaderCall<Long> {
     private final Set<Tree> trees;
     private final Scope scope;
+    private final boolean toTheRoot;
     private long barrier = -1;
     private long timeMillis;
     private boolean over;
 
-    Read(long id, Set<Tree> trees, Scope scope, long deadlineMillis, Consumer<Answer<Long>> done) {
+    Read(long id, Set<Tree> trees, Scope scope, boolean toTheRoot, long deadlineMillis, Consumer<Answer<Long>> done) {
       super(id, deadlineMillis, done);
       this.trees = Set.copyOf(trees);
       this.scope = scope;
+      this.toTheRoot = toTheRoot;
     }
 
     @Override
     protected PeerMessage message(int leaderTerm, long appliedIndex) {
-      return new PeerMessage.BarrierRequest(id(), trees, scope);
+      return new PeerMessage.BarrierRequest(id(), trees, scope, toTheRoot);
     }
 
     @Override

@@ -23,6 +23,7 @@ final class FreshnessWaiter {
 
   private final Set<Tree> trees;
   private final Scope scope;
+  private final boolean toTheRoot;
   private final @Nullable LedgerName asker;
   private final Quota quota;
   private final Runnable reply;
@@ -33,9 +34,10 @@ final class FreshnessWaiter {
   private boolean abandoned;
 
   FreshnessWaiter(
-      Set<Tree> trees, Scope scope, @Nullable LedgerName asker, Quota quota, Runnable reply) {
+      Set<Tree> trees, Scope scope, boolean toTheRoot, @Nullable LedgerName asker, Quota quota, Runnable reply) {
     this.trees = trees;
     this.scope = scope;
+    this.toTheRoot = toTheRoot;
     this.asker = asker;
     this.quota = quota;
     this.reply = reply;
@@ -53,6 +55,10 @@ final class FreshnessWaiter {
 
   Scope scope() {
     return scope;
+  }
+
+  boolean goesToTheRoot() {
+    return toTheRoot;
   }
 
   /** Whether it needs news of that tree from above this ledger. */

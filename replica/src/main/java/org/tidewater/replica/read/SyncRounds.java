@@ -33,6 +33,7 @@ final class SyncRounds {
 
   private final Tree tree;
   private final Scope scope;
+  private final boolean toTheRoot;
   private final LinkEnd end;
   private final RandomGenerator nonces;
   private final ArrayDeque<Round> rounds = new ArrayDeque<>();
@@ -40,9 +41,10 @@ final class SyncRounds {
   private int waiting;
   private long soughtMillis;
 
-  SyncRounds(Tree tree, Scope scope, LinkEnd end, RandomGenerator nonces) {
+  SyncRounds(Tree tree, Scope scope, boolean toTheRoot, LinkEnd end, RandomGenerator nonces) {
     this.tree = tree;
     this.scope = scope;
+    this.toTheRoot = toTheRoot;
     this.end = end;
     this.nonces = nonces;
   }
@@ -105,6 +107,6 @@ final class SyncRounds {
     waiting += unsent.size();
     unsent.clear();
     rounds.add(round);
-    end.sendToLeader(new LinkFrame.Sync(tree, round.nonce, scope));
+    end.sendToLeader(new LinkFrame.Sync(tree, round.nonce, scope, toTheRoot));
   }
 }

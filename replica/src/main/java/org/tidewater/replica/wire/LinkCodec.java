@@ -26,7 +26,7 @@ final class LinkCodec {
               .writeBoolean(m.wantsReply())
               .writeLong(m.mark());
       case LinkFrame.Sync m ->
-          m.scope().write(out.writeByte(5).writeEnum(m.tree()).writeLong(m.nonce()));
+          m.scope().write(out.writeByte(m.toTheRoot() ? 61 : 5).writeEnum(m.tree()).writeLong(m.nonce()));
       case LinkFrame.Synced m -> out.writeByte(6).writeLong(m.nonce()).writeLong(m.position());
       case LinkFrame.Enquiry m -> out.writeByte(m.restored() ? 23 : 20).writeLong(m.nonce());
       case LinkFrame.Positions m ->
@@ -74,7 +74,7 @@ final class LinkCodec {
     return switch (tag) {
       case 3 -> new LinkFrame.Messages(position(in), position(in), MessageRun.read(in));
       case 4 -> new LinkFrame.Resume(position(in), position(in), in.readBoolean(), position(in));
-      case 5 -> new LinkFrame.Sync(Tree.read(in), in.readLong(), Scope.read(in));
+      case 5, 61 -> new LinkFrame.Sync(Tree.read(in), in.readLong(), Scope.read(in), tag == 61);
       case 6 -> new LinkFrame.Synced(in.readLong(), position(in));
       case 7 -> in.readEnum(LinkFrame.Probe.values());
       case 20, 23 -> new LinkFrame.Enquiry(in.readLong(), tag == 23);

@@ -37,8 +37,13 @@ public sealed interface LinkFrame extends Frame {
    * Asks how far the link must be applied to reflect all that is decided in a tree.
    *
    * @param scope how much further it may be passed on, as the receiver sees it
+   * @param toTheRoot whether it is passed on even with nothing open. That needs level 4
    */
-  record Sync(Tree tree, long nonce, Scope scope) implements LinkFrame {}
+  record Sync(Tree tree, long nonce, Scope scope, boolean toTheRoot) implements LinkFrame {
+    public Sync(Tree tree, long nonce, Scope scope) {
+      this(tree, nonce, scope, false);
+    }
+  }
 
   record Synced(long nonce, long position) implements LinkFrame {}
 

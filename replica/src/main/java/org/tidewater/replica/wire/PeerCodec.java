@@ -101,6 +101,7 @@ final class PeerCodec {
           out.writeBoolean(m.trees().contains(tree));
         }
         m.scope().write(out);
+        out.writeBoolean(m.toTheRoot());
       }
       case PeerMessage.Barrier m ->
           out.writeByte(9).writeLong(m.id()).writeLong(m.index()).writeLong(m.timeMillis());
@@ -283,7 +284,7 @@ final class PeerCodec {
               in.readLong(),
               Requests.read(in));
       case 7 -> new PeerMessage.Overloaded(in.readInt(), in.readLong());
-      case 8 -> new PeerMessage.BarrierRequest(in.readLong(), readTrees(in), Scope.read(in));
+      case 8 -> new PeerMessage.BarrierRequest(in.readLong(), readTrees(in), Scope.read(in), in.readBoolean());
       case 9 -> new PeerMessage.Barrier(in.readLong(), in.readLong(), in.readLong());
       case 10 -> new PeerMessage.CopyRequest(in.readLong(), Position.read(in), in.readInt());
       case 11 ->

@@ -40,6 +40,7 @@ import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.SettlementDate;
 
 /** Corporate actions, between the API's words and the ledger's. */
 public final class CorporateViews {
@@ -54,7 +55,17 @@ public final class CorporateViews {
     return Fields.required("id", text, ActionId::of);
   }
 
+  /** Finds what is wrong under any calendar and any decimals. */
+  public static void check(Terms given) {
+    var _ = announcement(given, Rulebook.UNPUBLISHED, SettlementDate.DAY_MILLIS);
+  }
+
   public static Announce announcement(Terms given, Rulebook rules) {
+    return announcement(given, rules, 0);
+  }
+
+  /** {@code slackMillis} is how far from this calendar's the ledger's own days may lie. */
+  private static Announce announcement(Terms given, Rulebook rules, long slackMillis) {
     ActionId id = id(given.id());
     ActionTerms.Type type =
         Fields.required("type", given.type(), one -> ActionTerms.Type.valueOf(one.name()));
@@ -65,11 +76,11 @@ public final class CorporateViews {
     BusinessCalendar calendar = rules.calendar();
     int lastCutOff = Math.max(calendar.hours().trades(), calendar.hours().freeDeliveries());
     long recordMillis = moment("record_date", given.recordDate(), calendar, lastCutOff);
-    long paymentMillis = paymentMillis(given.paymentDate(), calendar, recordMillis);
+    long paymentMillis = paymentMillis(given, calendar, recordMillis, slackMillis);
     int exDay =
         Objects.requireNonNullElse(
             Fields.optional("ex_date", given.exDate(), CorporateViews::day), 0);
-    if (exDay > calendar.dayAt(paymentMillis) + 1) {
+    if (exDay > calendar.dayAt(paymentMillis + slackMillis) + 1) {
       throw Fields.invalid("ex_date", "this is no later than the day after the payment date");
     }
     return new Announce(
@@ -112,13 +123,16 @@ public final class CorporateViews {
 
   /** On the record date itself, the day's opening has passed. */
   private static long paymentMillis(
-      @Nullable String text, BusinessCalendar calendar, long recordMillis) {
+      Terms given, BusinessCalendar calendar, long recordMillis, long slackMillis) {
+    String text = given.paymentDate();
     if (text == null) {
       return recordMillis;
     }
     long millis = moment("payment_date", text, calendar, calendar.hours().opens());
-    if (millis < recordMillis
-        && (hasTime(text) || calendar.dayAt(millis) < calendar.dayAt(recordMillis))) {
+    // Two dates, or two times, are in the same order under any calendar.
+    long latest = millis + (hasTime(text) == hasTime(given.recordDate()) ? 0 : 2 * slackMillis);
+    if (latest < recordMillis
+        && (hasTime(text) || calendar.dayAt(latest) < calendar.dayAt(recordMillis))) {
       throw Fields.invalid("payment_date", "this is not before the record date");
     }
     return Math.max(millis, recordMillis);
@@ -187,26 +201,31 @@ public final class CorporateViews {
         .stripTrailingZeros();
   }
 
-  public static CorporateAction view(ActionView action, Subtree viewer, long nowMillis) {
+  /** {@code own} is the status of the viewer's accounts. */
+  public static CorporateAction view(ActionView action, ActionView.Status own, Subtree viewer, long nowMillis) {
     ActionTerms terms = action.terms();
-    CorporateAction.Status status = status(action.status());
+    CorporateAction.Status status = status(own);
+    Boolean unconfirmed = action.isUnconfirmed() ? true : null;
     boolean isLate =
         status != CorporateAction.Status.PAID
             && status != CorporateAction.Status.WITHDRAWN
             && nowMillis > terms.paymentMillis() + LATE_MILLIS;
     if (!viewer.isWhole()) {
       return new CorporateAction(
-          terms(action, viewer), status, isLate, null, null, null, null, null, null);
+          terms(action, viewer), status, isLate, unconfirmed, null, null, null, null, null, null, null);
     }
+    Long unsold = action.unsold();
     ActionView.Wait wait = action.waitsFor();
     List<String> unpaid = action.unpaidChildren().stream().map(LedgerName::value).toList();
     return new CorporateAction(
         terms(action, viewer),
         status,
         isLate,
+        unconfirmed,
         Decimals.format(terms.security(), action.position()),
         Decimals.format(terms.currency(), action.proceeds()),
         Decimals.format(terms.currency(), action.paid()),
+        unsold == null ? null : Decimals.format(terms.currency(), unsold),
         wait == null ? null : CorporateAction.Wait.valueOf(wait.name()),
         unpaid.isEmpty() ? null : unpaid,
         action.revision().number());

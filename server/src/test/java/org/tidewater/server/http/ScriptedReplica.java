@@ -212,6 +212,11 @@ final class ScriptedReplica implements Replica {
   }
 
   @Override
+  public void awaitNotices(Consumer<Answer<Boolean>> done) {
+    awaitFresh(Set.of(Tree.SECURITIES), done);
+  }
+
+  @Override
   public void whenConfirmed(Consumer<Boolean> done) {
     if (unconfirmed) {
       awaitingConfirmation.add(done);

@@ -36,9 +36,7 @@ import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
-import org.tidewater.protocol.value.Tree;
 import org.tidewater.server.http.connection.Reply;
-import org.tidewater.server.http.read.BookRead;
 import org.tidewater.server.http.read.ReadEndpoints;
 import org.tidewater.server.http.route.Request;
 import org.tidewater.server.http.write.Write;
@@ -59,16 +57,19 @@ public record CorporateEndpoints(Request request, Reply reply) {
     ActionId only = request.parameter("id", ActionId::of);
     ActionId after = request.parameter("cursor", ActionId::of);
     int limit = Math.min(request.pageSize(), MOST_ACTIONS);
-    show(books -> {
+    show(true, books -> {
       List<ActionView> found =
           only != null
               ? List.of(find(books, only))
               : books.corporateActions().list(after, limit + 1);
       long nowMillis = request.caller().replica().agreedMillis();
+      AccountPath top = viewer().top();
+      Function<ActionId, ActionView.Status> own =
+          top == null ? null : books.corporateActions().statusWithin(top);
       return new CorporateAction.Page(
           found.stream()
               .limit(limit)
-              .map(one -> CorporateViews.view(one, viewer(), nowMillis))
+              .map(one -> CorporateViews.view(one, own == null ? one.status() : own.apply(one.terms().id()), viewer(), nowMillis))
               .toList(),
           found.size() > limit ? found.get(limit - 1).terms().id().toString() : null,
           request.consistency());
@@ -81,7 +82,7 @@ public record CorporateEndpoints(Request request, Reply reply) {
         request.caller().confine("account", request.parameter("account", AccountPath::new));
     AccountPath after = request.parameter("cursor", AccountPath::new);
     int limit = Math.min(request.pageSize(), MOST_ROWS);
-    show(books -> {
+    show(after == null, books -> {
       ActionView action = find(books, id);
       requireSound(books, top, action.terms().security());
       ActionView.Entitlements page = books.corporateActions().entitlements(id, top, after, limit);
@@ -95,6 +96,7 @@ public record CorporateEndpoints(Request request, Reply reply) {
       }
       return new CorporateAction.Entitlements(
           CorporateViews.terms(action, viewer()),
+          action.isUnconfirmed() ? true : null,
           page.rows().stream().map(row -> CorporateViews.view(row, action.terms())).toList(),
           page.next() == null ? null : page.next().value(),
           request.consistency());
@@ -121,7 +123,7 @@ public record CorporateEndpoints(Request request, Reply reply) {
     ActionId id = askedId();
     MarketClaim after = request.parameter("cursor", text -> claimAt(id, text));
     int limit = Math.min(request.pageSize(), MOST_ROWS);
-    show(books -> {
+    show(after == null, books -> {
       ActionView action = find(books, id);
       List<MarketClaim> found =
           books
@@ -228,9 +230,15 @@ public record CorporateEndpoints(Request request, Reply reply) {
     Write.submit(request.caller(), new Tried(request.caller().client(), afterRefusal, word), reply);
   }
 
-  private void show(Function<LedgerReader, Object> view) {
-    new BookRead(request.caller(), null, Tree.SECURITIES, null, request.consistency())
-        .run(view, reply, reply::ok);
+  /** Only the first page of accounts or trades asks the parent, which could otherwise count them. */
+  private void show(boolean asksParent, Function<LedgerReader, Object> view) {
+    if (request.consistency() == Consistency.AS_IT_STANDS) {
+      ReadEndpoints.asItStands(request.caller(), view, reply, reply::ok);
+    } else if (asksParent) {
+      ReadEndpoints.withNotices(request.caller(), view, reply, reply::ok);
+    } else {
+      ReadEndpoints.fresh(request.caller(), view, reply, reply::ok);
+    }
   }
 
   private ActionId askedId() {

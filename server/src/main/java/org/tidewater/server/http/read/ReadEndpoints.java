@@ -23,6 +23,7 @@ import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.KeeperStatus;
 import org.tidewater.replica.answer.ReplicaStatus;
+import org.tidewater.replica.answer.Answer;
 import org.tidewater.server.http.caller.Caller;
 import org.tidewater.server.http.caller.DownloadRoom;
 import org.tidewater.server.http.connection.Reply;
@@ -54,23 +55,35 @@ public final class ReadEndpoints {
       Function<LedgerReader, T> query,
       Reply reply,
       Consumer<T> next) {
+    once(done -> caller.replica().awaitFresh(trees, done), caller, query, reply, next);
+  }
+
+  /** The same, once all that the depository has said of corporate actions has been heard here. */
+  public static <T> void withNotices(
+      Caller caller, Function<LedgerReader, T> query, Reply reply, Consumer<T> next) {
+    once(caller.replica()::awaitNotices, caller, query, reply, next);
+  }
+
+  private static <T> void once(
+      Consumer<Consumer<Answer<Boolean>>> fresh,
+      Caller caller,
+      Function<LedgerReader, T> query,
+      Reply reply,
+      Consumer<T> next) {
     if (!caller.ledger().turns().hasRoom(caller.quota().requests())) {
       reply.putOff();
       return;
     }
     // Books only move on, so they are still fresh when the read's turn comes.
-    caller
-        .replica()
-        .awaitFresh(
-            trees,
-            reply.onAnswer(_ -> {
-              reply.awaitConfirmation();
-              asItStands(caller, query, reply, next);
-            }));
+    fresh.accept(
+        reply.onAnswer(_ -> {
+          reply.awaitConfirmation();
+          asItStands(caller, query, reply, next);
+        }));
   }
 
   /** Runs the query and {@code next} in one turn, since making the answer often costs the most. */
-  static <T> void asItStands(
+  public static <T> void asItStands(
       Caller caller, Function<LedgerReader, T> query, Reply reply, Consumer<T> next) {
     ReadSteps.take(caller, reply, () -> ReadSteps.read(caller, query, reply, next));
   }
