@@ -136,7 +136,11 @@ final class ClientCalls {
   }
 
   <T> void readUnconfirmed(
-      Set<Tree> trees, Scope scope, boolean toTheRoot, Function<LedgerReader, T> query, Consumer<Answer<T>> done) {
+      Set<Tree> trees,
+      Scope scope,
+      boolean toTheRoot,
+      Function<LedgerReader, T> query,
+      Consumer<Answer<T>> done) {
     wake.run();
     member.noteClient();
     Consumer<Answer<Long>> held =

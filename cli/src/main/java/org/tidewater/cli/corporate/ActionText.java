@@ -39,7 +39,9 @@ final class ActionText {
     List<List<String>> rows =
         actions.stream().map(one -> cells(one).subList(0, headings.size())).toList();
     return DocumentText.table(headings, rows, TERMS.size())
-        + actions.stream().map(one -> waiting(one) + unsold(one) + caveat(one.terms(), one.unconfirmed())).collect(Collectors.joining());
+        + actions.stream()
+            .map(one -> waiting(one) + unsold(one) + caveat(one.terms(), one.unconfirmed()))
+            .collect(Collectors.joining());
   }
 
   private static List<String> cells(CorporateAction action) {

@@ -133,7 +133,8 @@ record ApiAccess(LedgerClient api, String client) implements LedgerAccess {
     String cursor = null;
     do {
       // It follows a fresh read of the holdings. A SYNC would show the parent each step's length.
-      CorporateAction.Page page = api.corporateActions().list(cursor, Consistency.AS_IT_STANDS).join();
+      CorporateAction.Page page =
+          api.corporateActions().list(cursor, Consistency.AS_IT_STANDS).join();
       all.addAll(page.actions());
       cursor = page.next();
     } while (cursor != null);

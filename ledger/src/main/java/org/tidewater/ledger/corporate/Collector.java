@@ -217,7 +217,9 @@ final class Collector {
                 && ask("receipt", order, secret, cash.leg());
       }
     }
-    return isAsking && asking.size() < MOST_ASKED ? Timers.NEVER : context.nowMillis() + FIRST_REPEAT_MILLIS;
+    return isAsking && asking.size() < MOST_ASKED
+        ? Timers.NEVER
+        : context.nowMillis() + FIRST_REPEAT_MILLIS;
   }
 
   private Deadline deadline() {

@@ -101,8 +101,7 @@ public final class CorporateActions implements RecordDates {
     latePauses = new LatePauses(context, book, register, payout, till);
     sales = new Sales(context, book, rebuild, till);
     collector = new Collector(context, book, rebuild, notices, till, sales, debts, instructions);
-    fundPayments =
-        new FundPayments(context, book, rebuild, register, notices, till, debts, sales);
+    fundPayments = new FundPayments(context, book, rebuild, register, notices, till, debts, sales);
     claims = new MarketClaims(context, register, instructions);
     corrections = new Corrections(book, register, payout, certainty);
     reader =

@@ -203,7 +203,9 @@ final class Payout {
       its.forEach(one -> owed.computeIfAbsent(one, _ -> new ArrayList<>()).add(holder));
       left -= Math.max(its.size(), holders.stepsFor(holder.account()));
     }
-    served.stream().filter(owed::containsKey).forEach(one -> pay(one, requireNonNull(owed.get(one))));
+    served.stream()
+        .filter(owed::containsKey)
+        .forEach(one -> pay(one, requireNonNull(owed.get(one))));
     cursor = visited == paths.size() && visited < most ? null : paths.get(visited - 1);
     if (cursor == null) {
       served.forEach(one -> one.pass = Distribution.Pass.DONE);

@@ -29,7 +29,12 @@ public final class FreshReads {
   }
 
   /** {@code done} is given the barrier's index, once that is applied. */
-  public void add(Set<Tree> trees, Scope scope, boolean toTheRoot, long deadlineMillis, Consumer<Answer<Long>> done) {
+  public void add(
+      Set<Tree> trees,
+      Scope scope,
+      boolean toTheRoot,
+      long deadlineMillis,
+      Consumer<Answer<Long>> done) {
     if (calls.size() < MAX_OPEN) {
       calls.add(new Read(calls.nextId(), trees, scope, toTheRoot, deadlineMillis, done));
     } else {
@@ -77,7 +82,13 @@ public final class FreshReads {
     private long timeMillis;
     private boolean over;
 
-    Read(long id, Set<Tree> trees, Scope scope, boolean toTheRoot, long deadlineMillis, Consumer<Answer<Long>> done) {
+    Read(
+        long id,
+        Set<Tree> trees,
+        Scope scope,
+        boolean toTheRoot,
+        long deadlineMillis,
+        Consumer<Answer<Long>> done) {
       super(id, deadlineMillis, done);
       this.trees = Set.copyOf(trees);
       this.scope = scope;

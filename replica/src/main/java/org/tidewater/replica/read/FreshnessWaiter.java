@@ -34,7 +34,12 @@ final class FreshnessWaiter {
   private boolean abandoned;
 
   FreshnessWaiter(
-      Set<Tree> trees, Scope scope, boolean toTheRoot, @Nullable LedgerName asker, Quota quota, Runnable reply) {
+      Set<Tree> trees,
+      Scope scope,
+      boolean toTheRoot,
+      @Nullable LedgerName asker,
+      Quota quota,
+      Runnable reply) {
     this.trees = trees;
     this.scope = scope;
     this.toTheRoot = toTheRoot;

@@ -26,7 +26,9 @@ final class LinkCodec {
               .writeBoolean(m.wantsReply())
               .writeLong(m.mark());
       case LinkFrame.Sync m ->
-          m.scope().write(out.writeByte(m.toTheRoot() ? 61 : 5).writeEnum(m.tree()).writeLong(m.nonce()));
+          m.scope()
+              .write(
+                  out.writeByte(m.toTheRoot() ? 61 : 5).writeEnum(m.tree()).writeLong(m.nonce()));
       case LinkFrame.Synced m -> out.writeByte(6).writeLong(m.nonce()).writeLong(m.position());
       case LinkFrame.Enquiry m -> out.writeByte(m.restored() ? 23 : 20).writeLong(m.nonce());
       case LinkFrame.Positions m ->

@@ -284,7 +284,9 @@ final class PeerCodec {
               in.readLong(),
               Requests.read(in));
       case 7 -> new PeerMessage.Overloaded(in.readInt(), in.readLong());
-      case 8 -> new PeerMessage.BarrierRequest(in.readLong(), readTrees(in), Scope.read(in), in.readBoolean());
+      case 8 ->
+          new PeerMessage.BarrierRequest(
+              in.readLong(), readTrees(in), Scope.read(in), in.readBoolean());
       case 9 -> new PeerMessage.Barrier(in.readLong(), in.readLong(), in.readLong());
       case 10 -> new PeerMessage.CopyRequest(in.readLong(), Position.read(in), in.readInt());
       case 11 ->

@@ -221,7 +221,8 @@ public sealed interface PeerMessage {
   record Overloaded(int term, long id) implements PeerMessage {}
 
   /** Asks the leader how far to apply before a fresh read of these trees. */
-  record BarrierRequest(long id, Set<Tree> trees, Scope scope, boolean toTheRoot) implements PeerMessage {}
+  record BarrierRequest(long id, Set<Tree> trees, Scope scope, boolean toTheRoot)
+      implements PeerMessage {}
 
   /** {@code timeMillis} is the date that the leader would give an entry now. */
   record Barrier(long id, long index, long timeMillis) implements PeerMessage {}

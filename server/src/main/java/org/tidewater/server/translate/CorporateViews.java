@@ -202,7 +202,8 @@ public final class CorporateViews {
   }
 
   /** {@code own} is the status of the viewer's accounts. */
-  public static CorporateAction view(ActionView action, ActionView.Status own, Subtree viewer, long nowMillis) {
+  public static CorporateAction view(
+      ActionView action, ActionView.Status own, Subtree viewer, long nowMillis) {
     ActionTerms terms = action.terms();
     CorporateAction.Status status = status(own);
     Boolean unconfirmed = action.isUnconfirmed() ? true : null;
@@ -212,7 +213,17 @@ public final class CorporateViews {
             && nowMillis > terms.paymentMillis() + LATE_MILLIS;
     if (!viewer.isWhole()) {
       return new CorporateAction(
-          terms(action, viewer), status, isLate, unconfirmed, null, null, null, null, null, null, null);
+          terms(action, viewer),
+          status,
+          isLate,
+          unconfirmed,
+          null,
+          null,
+          null,
+          null,
+          null,
+          null,
+          null);
     }
     Long unsold = action.unsold();
     ActionView.Wait wait = action.waitsFor();

@@ -57,23 +57,30 @@ public record CorporateEndpoints(Request request, Reply reply) {
     ActionId only = request.parameter("id", ActionId::of);
     ActionId after = request.parameter("cursor", ActionId::of);
     int limit = Math.min(request.pageSize(), MOST_ACTIONS);
-    show(true, books -> {
-      List<ActionView> found =
-          only != null
-              ? List.of(find(books, only))
-              : books.corporateActions().list(after, limit + 1);
-      long nowMillis = request.caller().replica().agreedMillis();
-      AccountPath top = viewer().top();
-      Function<ActionId, ActionView.Status> own =
-          top == null ? null : books.corporateActions().statusWithin(top);
-      return new CorporateAction.Page(
-          found.stream()
-              .limit(limit)
-              .map(one -> CorporateViews.view(one, own == null ? one.status() : own.apply(one.terms().id()), viewer(), nowMillis))
-              .toList(),
-          found.size() > limit ? found.get(limit - 1).terms().id().toString() : null,
-          request.consistency());
-    });
+    show(
+        true,
+        books -> {
+          List<ActionView> found =
+              only != null
+                  ? List.of(find(books, only))
+                  : books.corporateActions().list(after, limit + 1);
+          long nowMillis = request.caller().replica().agreedMillis();
+          AccountPath top = viewer().top();
+          Function<ActionId, ActionView.Status> own =
+              top == null ? null : books.corporateActions().statusWithin(top);
+          return new CorporateAction.Page(
+              found.stream()
+                  .limit(limit)
+                  .map(one ->
+                      CorporateViews.view(
+                          one,
+                          own == null ? one.status() : own.apply(one.terms().id()),
+                          viewer(),
+                          nowMillis))
+                  .toList(),
+              found.size() > limit ? found.get(limit - 1).terms().id().toString() : null,
+              request.consistency());
+        });
   }
 
   public void entitlements() {
@@ -82,25 +89,28 @@ public record CorporateEndpoints(Request request, Reply reply) {
         request.caller().confine("account", request.parameter("account", AccountPath::new));
     AccountPath after = request.parameter("cursor", AccountPath::new);
     int limit = Math.min(request.pageSize(), MOST_ROWS);
-    show(after == null, books -> {
-      ActionView action = find(books, id);
-      requireSound(books, top, action.terms().security());
-      ActionView.Entitlements page = books.corporateActions().entitlements(id, top, after, limit);
-      if (page == null) {
-        throw action.status() == ActionView.Status.WITHDRAWN
-            ? new ApiException(Refusals.of(Refusal.ACTION_WITHDRAWN, Field.ACTION))
-            : new ApiException(
-                ErrorCode.PERIOD_NOT_KEPT,
-                "id",
-                "positions are kept for 31 days after the payment; a statement shows what was paid");
-      }
-      return new CorporateAction.Entitlements(
-          CorporateViews.terms(action, viewer()),
-          action.isUnconfirmed() ? true : null,
-          page.rows().stream().map(row -> CorporateViews.view(row, action.terms())).toList(),
-          page.next() == null ? null : page.next().value(),
-          request.consistency());
-    });
+    show(
+        after == null,
+        books -> {
+          ActionView action = find(books, id);
+          requireSound(books, top, action.terms().security());
+          ActionView.Entitlements page =
+              books.corporateActions().entitlements(id, top, after, limit);
+          if (page == null) {
+            throw action.status() == ActionView.Status.WITHDRAWN
+                ? new ApiException(Refusals.of(Refusal.ACTION_WITHDRAWN, Field.ACTION))
+                : new ApiException(
+                    ErrorCode.PERIOD_NOT_KEPT,
+                    "id",
+                    "positions are kept for 31 days after the payment; a statement shows what was paid");
+          }
+          return new CorporateAction.Entitlements(
+              CorporateViews.terms(action, viewer()),
+              action.isUnconfirmed() ? true : null,
+              page.rows().stream().map(row -> CorporateViews.view(row, action.terms())).toList(),
+              page.next() == null ? null : page.next().value(),
+              request.consistency());
+        });
   }
 
   /**
@@ -123,21 +133,26 @@ public record CorporateEndpoints(Request request, Reply reply) {
     ActionId id = askedId();
     MarketClaim after = request.parameter("cursor", text -> claimAt(id, text));
     int limit = Math.min(request.pageSize(), MOST_ROWS);
-    show(after == null, books -> {
-      ActionView action = find(books, id);
-      List<MarketClaim> found =
-          books
-              .corporateActions()
-              .claims(id, after)
-              .filter(claim -> request.caller().mayFollow(claim.client(), books))
-              .limit(limit + 1L)
-              .toList();
-      return new CorporateAction.Claims(
-          CorporateViews.terms(action, viewer()),
-          found.stream().limit(limit).map(one -> CorporateViews.view(one, action.terms())).toList(),
-          found.size() > limit ? cursorOf(found.get(limit - 1)) : null,
-          request.consistency());
-    });
+    show(
+        after == null,
+        books -> {
+          ActionView action = find(books, id);
+          List<MarketClaim> found =
+              books
+                  .corporateActions()
+                  .claims(id, after)
+                  .filter(claim -> request.caller().mayFollow(claim.client(), books))
+                  .limit(limit + 1L)
+                  .toList();
+          return new CorporateAction.Claims(
+              CorporateViews.terms(action, viewer()),
+              found.stream()
+                  .limit(limit)
+                  .map(one -> CorporateViews.view(one, action.terms()))
+                  .toList(),
+              found.size() > limit ? cursorOf(found.get(limit - 1)) : null,
+              request.consistency());
+        });
   }
 
   private static String cursorOf(MarketClaim last) {
@@ -230,7 +245,9 @@ public record CorporateEndpoints(Request request, Reply reply) {
     Write.submit(request.caller(), new Tried(request.caller().client(), afterRefusal, word), reply);
   }
 
-  /** Only the first page of accounts or trades asks the parent, which could otherwise count them. */
+  /**
+   * Only the first page of accounts or trades asks the parent, which could otherwise count them.
+   */
   private void show(boolean asksParent, Function<LedgerReader, Object> view) {
     if (request.consistency() == Consistency.AS_IT_STANDS) {
       ReadEndpoints.asItStands(request.caller(), view, reply, reply::ok);
