@@ -3,10 +3,10 @@ package org.tidewater.ledger.corporate;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
@@ -18,6 +18,7 @@ import org.tidewater.ledger.table.Timers;
 import org.tidewater.ledger.view.ActionView.Wait;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionStage;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
@@ -195,17 +196,15 @@ final class Payout {
     holders.catchUp();
     int most = Math.max(1, steps);
     List<AccountPath> paths = book.paths(null, cursor, most);
-    Map<Distribution, List<Holder>> owed = new IdentityHashMap<>();
+    Map<ActionId, List<Holder>> owed = new TreeMap<>();
     int visited = 0;
     for (int left = most; left > 0 && visited < paths.size(); visited++) {
       Holder holder = new Holder(paths.get(visited), book.get(paths.get(visited)));
       List<Distribution> its = holder.path().isOmnibus() ? List.of() : holders.of(holder.account());
-      its.forEach(one -> owed.computeIfAbsent(one, _ -> new ArrayList<>()).add(holder));
+      its.forEach(one -> owed.computeIfAbsent(one.id(), _ -> new ArrayList<>()).add(holder));
       left -= Math.max(its.size(), holders.stepsFor(holder.account()));
     }
-    served.stream()
-        .filter(owed::containsKey)
-        .forEach(one -> pay(one, requireNonNull(owed.get(one))));
+    served.forEach(one -> pay(one, owed.getOrDefault(one.id(), List.of())));
     cursor = visited == paths.size() && visited < most ? null : paths.get(visited - 1);
     if (cursor == null) {
       served.forEach(one -> one.pass = Distribution.Pass.DONE);
