@@ -179,7 +179,7 @@ final class Parts {
             journal.sections(),
             List.of(context.seals().ticketMarks(), suspense.section(), lostWork.section()),
             rebuild.sections(),
-            List.of(reception.pools().section(), parties.feeds().section(), actions.section()))
+            List.of(reception.pools().section(), parties.feeds().section(), parties.feeds().partsSection(), actions.section()))
         .flatMap(List::stream)
         .toList();
   }

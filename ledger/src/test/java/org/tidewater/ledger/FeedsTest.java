@@ -35,7 +35,7 @@ class FeedsTest extends NamedDesks {
   private static String text(Change change) {
     return switch (change) {
       case Change.OfAllegement one -> one.hasGone() ? "gone" : "alleged";
-      case Change.OfInstruction(_, _, Instruction view) -> {
+      case Change.OfInstruction(_, _, Instruction view, _) -> {
         Match match = view.match();
         yield view.status()
             + (match.isMatched() ? " matched" : "")

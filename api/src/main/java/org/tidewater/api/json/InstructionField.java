@@ -101,7 +101,7 @@ public enum InstructionField {
   WHOLE(
       Form.FLAG,
       InstructionRequest::whole,
-      "It never settles in parts, as with NPAR in a sese.023.");
+      "It never settles in parts, as with NPAR in a sese.023. An amendment keeps this unless it says false.");
 
   /** What kind of value a field has. */
   public enum Form {

@@ -156,7 +156,7 @@ public record InstructionRequest(
     private int reallocation;
     private @Nullable String accruedInterest;
     private @Nullable String leastPart;
-    private boolean whole;
+    private @Nullable Boolean whole;
 
     private Builder(String reference, Side side, Instant deadline) {
       this.reference = reference;
@@ -262,7 +262,7 @@ public record InstructionRequest(
       return this;
     }
 
-    /** Whether it refuses to settle in parts. */
+    /** Whether it refuses to settle in parts. An amendment that says neither keeps what it had. */
     public Builder whole(boolean whole) {
       this.whole = whole;
       return this;
@@ -296,7 +296,7 @@ public record InstructionRequest(
           reallocation == 0 ? null : reallocation,
           accruedInterest,
           leastPart,
-          whole ? true : null);
+          whole);
     }
 
     private Builder set(Asset asset, Part part) {

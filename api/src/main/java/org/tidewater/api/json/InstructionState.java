@@ -1,5 +1,6 @@
 package org.tidewater.api.json;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
@@ -95,22 +96,36 @@ public record InstructionState(
         || (parts != null && parts.rest() == InstructionStatus.LOST);
   }
 
-  /** A block's state for each message that it was gathered from, or else this one alone. */
-  public List<InstructionState> ofEachPart() {
-    return pool == null || pool.parts() == null
-        ? List.of(this)
-        : pool.parts().stream().map(this::of).toList();
+  /**
+   * A block's state for each message that it was gathered from, and whose share it still has. There
+   * are none for one that 0.6.0 let go on in parts, since no message's terms are what settles.
+   */
+  public List<InstructionState> pooledParts() {
+    return listedParts().stream().map(this::of).toList();
   }
 
-  /** The same for the message with this reference, if it is one of them. */
+  private List<Pool.Part> listedParts() {
+    return pool == null || pool.parts() == null || parts != null ? List.of() : pool.parts();
+  }
+
+  /** Those, and this one too unless they make up all of it. */
+  public List<InstructionState> ofEachPart() {
+    List<InstructionState> all = new ArrayList<>(pooledParts());
+    List<InstructionRequest.Share> accounts =
+        instruction == null ? null : instruction.securitiesAllocations();
+    if (all.size() < (accounts == null ? 1 : accounts.size())) {
+      all.add(this);
+    }
+    return all;
+  }
+
+  /** The state for the message with this reference, if it is one of them, or else this one. */
   public InstructionState ofPart(String part) {
-    return pool == null || pool.parts() == null
-        ? this
-        : pool.parts().stream()
-            .filter(one -> one.reference().equals(part))
-            .findAny()
-            .map(this::of)
-            .orElse(this);
+    return listedParts().stream()
+        .filter(one -> one.reference().equals(part))
+        .findAny()
+        .map(this::of)
+        .orElse(this);
   }
 
   private InstructionState of(Pool.Part part) {

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * The messages that are gathered into one block, whose reference is the pool's id.
  *
  * @param size only if the block was not made: how many parts it needs
- * @param parts of a block, or of all that came of one. Absent for a part that stands alone
+ * @param parts of a block, or of all that came of one, less those whose shares were changed since.
+ *     Absent for a part that stands alone
  */
 public record Pool(String id, @Nullable Integer size, @Nullable List<Part> parts) {
   /** One account's message, as it was sent. */

@@ -53,6 +53,10 @@ public final class AmendCommand extends LedgerCommand {
         Stream.of(InstructionField.values()).anyMatch(field -> terms.value(field) != null),
         "give the terms to change");
     InstructionState state = client.desk().lookUp(reference, Consistency.AS_IT_STANDS).join();
+    if (isPooled(reference, state)) {
+      note(pooled(reference, state));
+      return false;
+    }
     InstructionRequest current = state.instruction();
     if (current == null || !current.goesByName()) {
       note(
@@ -74,6 +78,16 @@ public final class AmendCommand extends LedgerCommand {
     return term == null
         ? request
         : request.with(InstructionField.DEADLINE, term.from(Instant.now()).toString());
+  }
+
+  /** A look-up of one message of a pool gives the whole block. */
+  static boolean isPooled(String reference, InstructionState found) {
+    return found.pool() != null && !found.reference().equals(reference);
+  }
+
+  static String pooled(String reference, InstructionState block) {
+    return "Nothing changed: %s is one message of the block %s, which is changed whole, under that reference. To change one account of it, use reallocate --replace."
+        .formatted(reference, block.reference());
   }
 
   static FileRules rulesFor(InstructionRequest request, LedgerClient client) {

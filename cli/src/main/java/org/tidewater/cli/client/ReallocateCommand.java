@@ -1,5 +1,6 @@
 package org.tidewater.cli.client;
 
+import org.tidewater.api.json.InstructionState;
 import static org.tidewater.api.json.InstructionField.CASH_ACCOUNT;
 import static org.tidewater.api.json.InstructionField.CASH_ALLOCATIONS;
 import static org.tidewater.api.json.InstructionField.SECURITIES_ACCOUNT;
@@ -62,8 +63,12 @@ public final class ReallocateCommand extends LedgerCommand {
         replacements.isEmpty() == ACCOUNTS.stream().anyMatch(field -> terms.value(field) != null),
         "give either the new accounts or --replace");
     Map<String, String> successors = successors();
-    InstructionRequest current =
-        client.desk().lookUp(reference, Consistency.AS_IT_STANDS).join().instruction();
+    InstructionState state = client.desk().lookUp(reference, Consistency.AS_IT_STANDS).join();
+    if (AmendCommand.isPooled(reference, state)) {
+      note(AmendCommand.pooled(reference, state));
+      return false;
+    }
+    InstructionRequest current = state.instruction();
     if (current == null) {
       note("Only a trade or a transfer can be reallocated.");
       return false;

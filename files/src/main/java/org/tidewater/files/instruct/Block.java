@@ -44,6 +44,7 @@ final class Block {
           (column == Column.PARTY || column == Column.COUNTERPARTY) && !theirs.containsKey(name);
       if (!OWN_TO_EACH_ROW.contains(name)
           && !namedOnce
+          && !(column == Column.WHOLE && !isWhole(first) && !isWhole(row))
           && !Objects.equals(mine.get(name), theirs.get(name))) {
         problems.add(
             new Problem(
@@ -61,6 +62,10 @@ final class Block {
     } else {
       allocate(share);
     }
+  }
+
+  private static boolean isWhole(InstructionRow row) {
+    return Boolean.TRUE.equals(row.instruction().whole());
   }
 
   /** The whole instruction, or null if it has a problem. */

@@ -175,9 +175,7 @@ final class Sese023 {
     readMark(Column.AMENDMENT, AMENDMENT, Words::count);
     readMark(Column.REALLOCATION, REALLOCATION, Words::count);
     readMark(Column.LEAST_PART, LEAST_PART, Sese023::decimal);
-    if (texts(requireNonNull(PATHS.get(Column.WHOLE))).contains("NPAR")) {
-      draft.set(Column.WHOLE, "true", UnaryOperator.identity());
-    }
+    set(Column.WHOLE, code -> String.valueOf(code.equals("NPAR")));
     readMark(Column.ALLEGEMENT, ALLEGEMENT, UnaryOperator.identity());
     draft.readIfByName(rules -> {
       draft.set(Column.COMMON_ID, CommonIds.read(text(Column.COMMON_ID)), Sese023::id);

@@ -17,8 +17,15 @@ public final class Advices {
    * have none.
    */
   public static void write(Writer out, InstructionState state, Instant then, Market market) {
+    write(out, state, 0, then, market);
+  }
+
+  private static void write(
+      Writer out, InstructionState state, int partsTold, Instant then, Market market) {
     if (state.parts() != null) {
-      Sese025.write(out, state, market);
+      Instalment.allOf(state, market).stream()
+          .skip(partsTold)
+          .forEach(part -> Sese025.confirm(out, state, part));
       if (state.status() != InstructionStatus.SETTLED) {
         Sese024.write(out, state, then, market);
       }
@@ -29,9 +36,10 @@ public final class Advices {
     }
   }
 
-  public static void write(Writer out, StatusChange change, Market market) {
+  /** It does not confirm again the {@code partsTold} that earlier changes had. */
+  public static void write(Writer out, StatusChange change, int partsTold, Market market) {
     switch (change.kind()) {
-      case STATUS, OUTCOME -> write(out, requireNonNull(change.instruction()), change.at(), market);
+      case STATUS, OUTCOME -> write(out, requireNonNull(change.instruction()), partsTold, change.at(), market);
       case ALLEGED -> Sese028.write(out, requireNonNull(change.allegement()), market);
       case NO_LONGER_ALLEGED -> Sese029.write(out, requireNonNull(change.allegement()));
     }

@@ -22,9 +22,6 @@ import org.tidewater.files.Shares;
 public final class Sese025 {
   private static final String VERSION = "sese.025.001.12";
 
-  /** In place of a cash account, where a message's cash was booked to several. */
-  private static final String SEVERAL = "";
-
   private Sese025() {}
 
   public static boolean confirms(InstructionState state) {
@@ -53,7 +50,7 @@ public final class Sese025 {
     confirm(out, state, part.details(), null, part);
   }
 
-  /** For one of the messages that a block was gathered from. */
+  /** For one of the messages that a block was gathered from, unless its share was changed. */
   public static void writePart(Writer out, InstructionState block, String part, Market market) {
     sharesOf(block, market).stream()
         .filter(one -> one.details().instruction().reference().equals(part))
@@ -69,91 +66,15 @@ public final class Sese025 {
 
   /** For a trade in parts, that is what has yet to settle. */
   static List<Confirmed> sharesOf(InstructionState state, Market market) {
-    Details whole = new Details(state, market);
-    List<Share> securities = whole.instruction().securitiesAllocations();
-    if (state.pool() != null && state.pool().parts() != null) {
-      return sharesOfPool(state, market);
-    } else if (securities == null) {
-      return List.of(new Confirmed(whole.remainderAfter(state.parts()), null));
+    if (state.pooledParts().isEmpty()
+        && requireNonNull(state.instruction()).securitiesAllocations() == null) {
+      return List.of(new Confirmed(new Details(state, market).remainderAfter(state.parts()), null));
     }
-    List<Share> cash = cashOf(securities, state, market);
-    String accrued = whole.instruction().accruedInterest();
-    List<Share> interest =
-        accrued == null ? List.of() : Shares.spread(new Share(SEVERAL, accrued), securities);
-    List<Confirmed> shares = new ArrayList<>();
-    for (int place = 0; place < securities.size(); place++) {
-      Share own = securities.get(place);
-      Share paid = cash.isEmpty() ? null : cash.get(place);
-      Pool.Part part =
-          new Pool.Part(
-              state.reference(),
-              own.account(),
-              own.amount(),
-              paid == null || paid.account().equals(SEVERAL) ? null : paid.account(),
-              paid == null ? null : paid.amount(),
-              interest.isEmpty() ? null : interest.get(place).amount(),
-              null);
-      shares.add(inBlock(state, whole.of(part.of(whole.instruction()))));
-    }
-    return shares;
-  }
-
-  private static Confirmed inBlock(InstructionState block, Details part) {
-    return new Confirmed(
-        part, Aliases.of(block.reference() + "\n" + part.instruction().securitiesAccount()));
-  }
-
-  /** Parts that share a cash account share what was booked to it, by the amounts that they gave. */
-  private static List<Confirmed> sharesOfPool(InstructionState block, Market market) {
-    List<Details> parts = block.ofEachPart().stream().map(one -> new Details(one, market)).toList();
-    if (block.matchedAmount() == null) {
-      return parts.stream().map(part -> inBlock(block, part)).toList();
-    }
-    Map<String, List<Share>> stated = new HashMap<>();
-    for (Details part : parts) {
-      InstructionRequest terms = part.instruction();
-      stated
-          .computeIfAbsent(requireNonNull(terms.cashAccount()), _ -> new ArrayList<>())
-          .add(new Share(terms.reference(), requireNonNull(terms.amount())));
-    }
-    Map<String, String> paid = new HashMap<>();
-    for (Share booked : market.cashAt(requireNonNull(block.instruction()), block.matchedAmount())) {
-      List<Share> payers = requireNonNull(stated.get(booked.account()));
-      List<Share> amounts = Shares.spread(booked, payers);
-      for (int place = 0; place < payers.size(); place++) {
-        paid.put(payers.get(place).account(), amounts.get(place).amount());
-      }
-    }
-    return parts.stream()
-        .map(part -> {
-          InstructionRequest terms = part.instruction();
-          String amount = paid.getOrDefault(terms.reference(), "0");
-          return inBlock(block, part.of(terms.with(InstructionField.AMOUNT, amount)));
-        })
+    return BlockShares.of(state, market).stream()
+        .map(part ->
+            new Confirmed(
+                part, Aliases.of(state.reference() + "\n" + part.instruction().securitiesAccount())))
         .toList();
-  }
-
-  /** The cash that goes with each securities allocation, or none for a free delivery. */
-  private static List<Share> cashOf(List<Share> securities, InstructionState state, Market market) {
-    InstructionRequest block = requireNonNull(state.instruction());
-    String total = state.matchedAmount() == null ? block.amount() : state.matchedAmount();
-    List<Share> stated = block.cashAllocations();
-    if (total == null) {
-      return List.of();
-    } else if (stated == null) {
-      return Shares.spread(new Share(requireNonNull(block.cashAccount()), total), securities);
-    } else if (stated.size() != securities.size()) {
-      return Shares.spread(new Share(SEVERAL, total), securities);
-    }
-    Map<String, String> booked = new HashMap<>();
-    stated.forEach(share -> booked.put(share.account(), "0"));
-    market.cashAt(block, total).forEach(share -> booked.put(share.account(), share.amount()));
-    boolean areSameAccounts =
-        securities.stream().allMatch(one -> booked.containsKey(one.account()));
-    return (areSameAccounts ? securities : stated)
-        .stream()
-            .map(one -> new Share(one.account(), requireNonNull(booked.get(one.account()))))
-            .toList();
   }
 
   private static void confirm(

@@ -184,25 +184,20 @@ public sealed interface Order {
       return with(copy -> copy.remarks = other);
     }
 
-    /** As an amendment of that order, whose description and refusal of parts stand by default. */
+    /**
+     * As a later version of that order, whose description and refusal of parts stand by default,
+     * and whose pooled messages still lead to it.
+     */
     public Settle amending(Settle earlier) {
-      boolean staysWhole =
-          earlier.remarks.partRule().isWhole() && remarks.partRule().equals(PartRule.USUAL);
-      Settle described = describedAs(earlier);
-      return staysWhole
-          ? described.remarked(described.remarks.splitting(new PartRule(null, true)))
-          : described;
-    }
-
-    private Settle describedAs(Settle earlier) {
-      boolean hasSameShares =
-          Objects.equals(securities, earlier.securities) && Objects.equals(cash, earlier.cash);
-      return remarks.description().isEmpty()
-          ? remarked(
-              remarks.described(
-                  earlier.remarks.description(),
-                  hasSameShares ? earlier.remarks.parts() : PartList.NONE))
-          : this;
+      Remarks before = earlier.remarks;
+      Remarks described =
+          remarks.described(
+              remarks.description().isEmpty() ? before.description() : remarks.description(),
+              before.parts().after(earlier, this));
+      return remarked(
+          before.partRule().isWhole() && remarks.partRule().equals(PartRule.USUAL)
+              ? described.splitting(new PartRule(null, true))
+              : described);
     }
 
     public Settle withDeadline(Deadline other) {

@@ -60,6 +60,7 @@ public final class OrderCodec {
     private static final int ENDS_WITH_ITS_DAY = 4;
     private static final int REMARKS = 8;
     private static final int REALLOCATED = 0x10;
+    private static final int ALLOWS_PARTS = 0x20;
     private static final int LEAST_PART = 0x40;
     private static final int WHOLE = 0x80;
 
@@ -76,7 +77,7 @@ public final class OrderCodec {
                   | (remarks.isOnlyTerms() ? 0 : REMARKS)
                   | (remarks.reallocation().number() == 0 ? 0 : REALLOCATED)
                   | (remarks.partRule().least() == null ? 0 : LEAST_PART)
-                  | (remarks.partRule().isWhole() ? WHOLE : 0)
+                  | flagOf(remarks.partRule().stance())
                   | (endsWithItsDay ? ENDS_WITH_ITS_DAY : 0));
       if (level > 0) {
         date.write(out);
@@ -99,12 +100,24 @@ public final class OrderCodec {
       }
     }
 
+    private static int flagOf(PartRule.Stance stance) {
+      return switch (stance) {
+        case UNSTATED -> 0;
+        case ALLOWS -> ALLOWS_PARTS;
+        case WHOLE -> WHOLE;
+      };
+    }
+
     private static Remarks readRemarks(int flags, ByteReader in) {
       Remarks remarks = readAllButPartRule(flags, in);
-      return has(flags, LEAST_PART | WHOLE)
-          ? remarks.splitting(
-              new PartRule(has(flags, LEAST_PART) ? Leg.read(in) : null, has(flags, WHOLE)))
-          : remarks;
+      if (!has(flags, LEAST_PART | WHOLE | ALLOWS_PARTS)) {
+        return remarks;
+      }
+      Leg least = has(flags, LEAST_PART) ? Leg.read(in) : null;
+      return remarks.splitting(
+          has(flags, ALLOWS_PARTS)
+              ? new PartRule(least, PartRule.Stance.ALLOWS)
+              : new PartRule(least, has(flags, WHOLE)));
     }
 
     private static Remarks readAllButPartRule(int flags, ByteReader in) {

@@ -1,5 +1,11 @@
 package org.tidewater.ledger.command;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.Map;
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
@@ -41,6 +47,10 @@ public record PartList(String lines) {
           order.remarks().description());
     }
 
+    private Part replaced() {
+      return new Part(reference, "", BigDecimal.ZERO, "", 0, 0, "");
+    }
+
     private String toLine() {
       return Stream.of(
               reference,
@@ -71,8 +81,46 @@ public record PartList(String lines) {
     return new PartList(parts.stream().map(Part::toLine).collect(joining()));
   }
 
+  /** All but those whose shares a later version has replaced. */
   public List<Part> all() {
-    return Stream.of(lines.split("\n", -1)).skip(1).map(Part::parse).toList();
+    return withTheReplaced().filter(part -> !part.account.isEmpty()).toList();
+  }
+
+  private Stream<Part> withTheReplaced() {
+    return Stream.of(lines.split("\n", -1)).skip(1).map(Part::parse);
+  }
+
+  /** For the next version of its block. A part whose share has changed keeps only its reference. */
+  PartList after(Order.Settle block, Order.Settle next) {
+    if (equals(NONE)) {
+      return NONE;
+    }
+    Set<Part> staying =
+        Reallocation.hasTheSums(block, next) && block.accruedUnits() == next.accruedUnits()
+            ? stayingIn(requireNonNull(next.securities()), next.cash())
+            : Set.of();
+    return of(withTheReplaced().map(one -> staying.contains(one) ? one : one.replaced()).toList());
+  }
+
+  private Set<Part> stayingIn(Split securities, @Nullable Split cash) {
+    Map<String, Long> quantities = unitsByAccount(securities);
+    int decimals = securities.asset().decimals();
+    List<Part> same = new ArrayList<>(all());
+    same.removeIf(part ->
+        BigDecimal.valueOf(quantities.getOrDefault(part.account, 0L), decimals)
+                .compareTo(part.quantity)
+            != 0);
+    // Those that share a cash account stay only if it can still pay for them all.
+    Map<String, Long> left = cash == null ? new HashMap<>() : unitsByAccount(cash);
+    same.forEach(part -> left.merge(part.cashAccount, -part.cashUnits, Long::sum));
+    same.removeIf(part -> requireNonNull(left.get(part.cashAccount)) < 0);
+    return new HashSet<>(same);
+  }
+
+  private static Map<String, Long> unitsByAccount(Split leg) {
+    Map<String, Long> units = new HashMap<>();
+    leg.allocations().forEach(one -> units.put(one.account().value(), one.amount().units()));
+    return units;
   }
 
   /** A list of that part alone, or {@link #NONE}. */

@@ -9,11 +9,17 @@ import org.tidewater.protocol.value.Leg;
  * What a trade by name says about settling in parts.
  *
  * @param least the smallest part that its client will take, or null to leave that to the rule
- * @param isWhole whether it refuses parts. No copy need repeat that, since 0.5.0 took NPAR and kept
- *     nothing of it
+ * @param stance no checksum of an order covers it, since 0.5.0 took NPAR and kept nothing of it
  */
-public record PartRule(@Nullable Leg least, boolean isWhole) {
-  public static final PartRule USUAL = new PartRule(null, false);
+public record PartRule(@Nullable Leg least, Stance stance) {
+  /** One that is unstated allows parts, unless an earlier version refused them. */
+  public enum Stance {
+    UNSTATED,
+    ALLOWS,
+    WHOLE
+  }
+
+  public static final PartRule USUAL = new PartRule(null, Stance.UNSTATED);
   public static final int MOST_PARTS = 16;
 
   /** In units of its currency. A smaller part would free less than it costs. */
@@ -21,6 +27,19 @@ public record PartRule(@Nullable Leg least, boolean isWhole) {
 
   public PartRule {
     least = least == null ? null : least.simplified();
+  }
+
+  public PartRule(@Nullable Leg least, boolean isWhole) {
+    this(least, isWhole ? Stance.WHOLE : Stance.UNSTATED);
+  }
+
+  public boolean isWhole() {
+    return stance == Stance.WHOLE;
+  }
+
+  /** Whether a later request for the same version says the opposite about parts. */
+  public boolean isContradictedBy(PartRule later) {
+    return later.stance != Stance.UNSTATED && later.isWhole() != isWhole();
   }
 
   /** The smallest that may be stated for so many units. */

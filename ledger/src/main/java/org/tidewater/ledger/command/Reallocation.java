@@ -38,13 +38,13 @@ public record Reallocation(int number, int first) {
   public static boolean sharesTerms(Order current, Order other) {
     return current instanceof Order.Settle own
         && other instanceof Order.Settle next
-        && hasTheSum(own.securities(), next.securities())
-        && hasTheSum(own.cash(), next.cash())
+        && hasTheSums(own, next)
         && withAccountsOf(own, next).isRepeatedBy(next);
   }
 
-  private static boolean hasTheSum(@Nullable Split one, @Nullable Split other) {
-    return Objects.equals(sumOf(one), sumOf(other));
+  static boolean hasTheSums(Order.Settle one, Order.Settle other) {
+    return Objects.equals(sumOf(one.securities()), sumOf(other.securities()))
+        && Objects.equals(sumOf(one.cash()), sumOf(other.cash()));
   }
 
   private static @Nullable Leg sumOf(@Nullable Split split) {

@@ -278,7 +278,8 @@ public enum Refusal {
 
   /**
    * Whether the ledger remembers it, so that no copy of the request can act. An instruction's is
-   * not needed if every copy must be refused anyway. Any other order has one answer for good.
+   * not needed if every copy must be refused anyway, but a pooled message's depends on the others.
+   * Any other order has one answer for good.
    */
   public boolean usesUpReferenceOf(Order order) {
     return switch (this) {
@@ -304,7 +305,7 @@ public enum Refusal {
           OTHER_TAKER,
           TAKER_UNNAMED,
           OWN_TICKET ->
-          !(order instanceof Order.Settle);
+          !(order instanceof Order.Settle) || Pooling.poolOf(order) != null;
       default -> !putsOff();
     };
   }

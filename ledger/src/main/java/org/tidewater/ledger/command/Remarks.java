@@ -80,6 +80,11 @@ public record Remarks(
     return new Remarks(accruedUnits, priorityRevision, description, pool, parts, partRule, version);
   }
 
+  /** A gathered block does, whatever its messages say and however few accounts it comes to have. */
+  public boolean refusesParts() {
+    return partRule.isWhole() || !parts.equals(PartList.NONE);
+  }
+
   /** What a copy must repeat. Releases up to 0.5.0 kept nothing else of the same request. */
   Remarks terms() {
     Remarks terms = accruedUnits == 0 ? NONE : NONE.withAccrued(accruedUnits);
@@ -97,7 +102,7 @@ public record Remarks(
         && pool == null
         && reallocation.first() == 0
         && parts.equals(PartList.NONE)
-        && !partRule.isWhole();
+        && partRule.stance() == PartRule.Stance.UNSTATED;
   }
 
   /** All but its accrued interest and its reallocation. */

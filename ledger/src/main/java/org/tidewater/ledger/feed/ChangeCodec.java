@@ -30,10 +30,16 @@ final class ChangeCodec {
   private static final int ALLEGED = 1;
   private static final int GONE = 2;
 
+  private static final int AFTER_PARTS = 3;
+
   private ChangeCodec() {}
 
-  static void write(long atMillis, Instruction view, ByteWriter out) {
-    view.reference().write(out.writeByte(INSTRUCTION).writeVarint(atMillis));
+  static void write(long atMillis, Instruction view, int partsTold, ByteWriter out) {
+    out.writeByte(partsTold == 0 ? INSTRUCTION : AFTER_PARTS).writeVarint(atMillis);
+    if (partsTold > 0) {
+      out.writeByte(partsTold);
+    }
+    view.reference().write(out);
     OrderCodec.write(view.order(), out);
     out.writeNullable(view.hash(), HashLock::write)
         .writeEnum(view.status())
@@ -57,8 +63,9 @@ final class ChangeCodec {
   static Change read(long number, ByteReader in) {
     int kind = in.readByte();
     long atMillis = in.readVarint();
-    return kind == INSTRUCTION
-        ? new Change.OfInstruction(number, atMillis, readInstruction(atMillis, in))
+    int partsTold = kind == AFTER_PARTS ? in.readByte() : 0;
+    return kind == INSTRUCTION || kind == AFTER_PARTS
+        ? new Change.OfInstruction(number, atMillis, readInstruction(atMillis, in), partsTold)
         : new Change.OfAllegement(number, atMillis, readAllegement(in), kind == GONE);
   }
 

@@ -1,5 +1,7 @@
 package org.tidewater.ledger.feed;
 
+import org.tidewater.ledger.command.Match;
+import org.tidewater.ledger.command.Instruction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,9 @@ final class Feed {
   private long last;
   private final NavigableMap<Reference, Integer> marks = new TreeMap<>();
 
+  /** For each open trade in parts, how many settled parts its last change had. */
+  private final NavigableMap<Reference, Integer> partsTold = new TreeMap<>();
+
   boolean isOn;
   Revision revision = Revision.FIRST;
 
@@ -44,7 +49,7 @@ final class Feed {
   }
 
   long heapBytes() {
-    return bytes + (long) BYTES_OF_A_MARK * marks.size();
+    return bytes + (long) BYTES_OF_A_MARK * (marks.size() + partsTold.size());
   }
 
   /** Whether the mark of that instruction's status is news, which it then no longer is. */
@@ -53,8 +58,16 @@ final class Feed {
     return before == null || before != mark;
   }
 
+  /** For a view that is about to be told. Returns how many of its parts were told before. */
+  int notePartsOf(Instruction view) {
+    Match.Parts parts = view.parts();
+    Integer before = parts == null ? null : partsTold.put(view.reference(), parts.settled().size());
+    return before == null ? 0 : before;
+  }
+
   void forget(Reference finished) {
     marks.remove(finished);
+    partsTold.remove(finished);
   }
 
   /** Returns its checksum. */
@@ -84,6 +97,7 @@ final class Feed {
   void breakOff(long leastLast) {
     trimTo(0);
     marks.clear();
+    partsTold.clear();
     last = Math.max(last + 1, leastLast);
   }
 
@@ -114,11 +128,26 @@ final class Feed {
     return Frozen.inOrder(
         Frozen.copyOf(
             out -> revision.write(out.writeBoolean(isOn).writeLong(last).writeLong(lastEvent))),
-        out ->
-            out.writeList(kept, (record, _) -> out.writeBytes(record))
-                .writeList(
-                    told.entrySet(),
-                    (mark, _) -> mark.getKey().write(out.writeInt(mark.getValue()))));
+        out -> write(told, out.writeList(kept, (record, _) -> out.writeBytes(record))));
+  }
+
+  void writePartsTold(ByteWriter out) {
+    write(partsTold, out);
+  }
+
+  void readPartsTold(ByteReader in) {
+    read(partsTold, in);
+  }
+
+  private static void write(Map<Reference, Integer> numbers, ByteWriter out) {
+    out.writeList(numbers.entrySet(), (one, _) -> one.getKey().write(out.writeInt(one.getValue())));
+  }
+
+  private static void read(Map<Reference, Integer> numbers, ByteReader in) {
+    for (int left = in.readCount(); left > 0; left--) {
+      int number = in.readInt();
+      numbers.put(Reference.read(in), number);
+    }
   }
 
   static Feed read(ByteReader in) {
@@ -128,10 +157,7 @@ final class Feed {
     feed.lastEvent = in.readLong();
     feed.revision = Revision.read(in);
     in.readList(ByteReader::readBytes).forEach(feed::keep);
-    for (int left = in.readCount(); left > 0; left--) {
-      int mark = in.readInt();
-      feed.marks.put(Reference.read(in), mark);
-    }
+    read(feed.marks, in);
     return feed;
   }
 }

@@ -181,7 +181,7 @@ public final class Feeds {
               ? brief
               : requireNonNull(books.lookUp(client, reference, Abridgement.NONE));
       ChangeCodec.write(
-          context.nowMillis(), new Shortfalls(book.freeBalances()).explain(whole), scratch);
+          context.nowMillis(), new Shortfalls(book.freeBalances()).explain(whole), feed.notePartsOf(whole), scratch);
       add(feed);
     }
   }
@@ -226,9 +226,9 @@ public final class Feeds {
         feed.lastEvent = events.last();
       }
       for (Instruction outcome : events.outcomes()) {
+        ChangeCodec.write(context.nowMillis(), outcome, feed.notePartsOf(outcome), scratch);
         feed.forget(outcome.reference());
         feed.lastEvent = outcome.event();
-        ChangeCodec.write(context.nowMillis(), outcome, scratch);
         add(feed);
       }
       if (feed.lastEvent >= events.last()) {
@@ -264,6 +264,17 @@ public final class Feeds {
   /** It must be restored after the allegements, which would otherwise all seem to come. */
   public Section section() {
     return new Section("feeds", this::freeze, this::restore);
+  }
+
+  /** It must be restored after {@link #section}. */
+  public Section partsSection() {
+    return Section.flat(
+        "parts-told",
+        out -> feeds.values().forEach(feed -> feed.writePartsTold(out)),
+        in -> {
+          feeds.values().forEach(feed -> feed.readPartsTold(in));
+          recount();
+        });
   }
 
   private Frozen freeze() {

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.intake;
 
+import org.tidewater.ledger.command.Pooling;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Optional;
@@ -71,7 +72,8 @@ public record Intake(
   Result instruct(Command.Instruct request) {
     archive.seed(request.entropy());
     Result result = judge(request);
-    if (result instanceof Result.Refused refused) {
+    // A block's refusal is its last message's, and another message may mend the pool.
+    if (result instanceof Result.Refused refused && !Pooling.isGathered(request.order())) {
       refusals.note(request, refused);
     }
     return result;

@@ -146,6 +146,7 @@ public final class Reception implements Clerk {
   /** No list runs on into the next entry, so no snapshot need hold one. */
   public void endEntry() {
     oversight.list().end();
+    pools.forgetBlocks();
   }
 
   private Result oversee(Command.Request request) {

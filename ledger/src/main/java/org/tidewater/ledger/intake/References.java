@@ -1,5 +1,6 @@
 package org.tidewater.ledger.intake;
 
+import org.tidewater.ledger.partial.Partials;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
@@ -25,10 +26,13 @@ public record References(
     InstructionViews views,
     PastRefusals refusals,
     Amendments amendments,
-    Reallocations reallocations) {
+    Reallocations reallocations,
+    Partials partials) {
   private static final Result CONFLICT =
       new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE);
   private static final Result TWIN = new Result.Refused(Refusal.TWIN_REFERENCE, Field.REFERENCE);
+  private static final Result ONLY_ACCOUNTS =
+      new Result.Refused(Refusal.ONLY_ACCOUNTS, Field.REALLOCATION);
   private static final char NO_BREAK_SPACE = '\u00a0';
   private static final Result UNCLEAR =
       new Result.Refused(Refusal.UNCLEAR_REFERENCE, Field.REFERENCE);
@@ -80,7 +84,9 @@ public record References(
         open != null
             ? views.of(open, enough)
             : archive.find(request.client(), request.reference(), enough);
-    if (Reallocations.concern(earlier, request.order())) {
+    if (earlier != null && differsOnParts(earlier, open, request.order())) {
+      return request.order().reallocation() > 0 ? ONLY_ACCOUNTS : CONFLICT;
+    } else if (Reallocations.concern(earlier, request.order())) {
       Result answer = reallocations.answer(earlier, open, request.order());
       return answer != null ? answer : whyBarred(request);
     } else if (Amendments.concern(earlier, request.order())) {
@@ -93,6 +99,23 @@ public record References(
           : conflict(earlier.order(), request.order());
     }
     return request.reference().isClear() ? TWIN : UNCLEAR;
+  }
+
+  /**
+   * Only an amendment changes {@code whole}. To add it is no change for one that is whole anyway,
+   * as are those whose NPAR 0.5.0 did not keep.
+   */
+  private boolean differsOnParts(Instruction earlier, @Nullable InstructionRow open, Order later) {
+    if (!(earlier.order() instanceof Order.Settle own)
+        || !(later instanceof Order.Settle again)
+        || own.amendment() != again.amendment()
+        || !own.remarks().partRule().isContradictedBy(again.remarks().partRule())) {
+      return false;
+    }
+    boolean isWholeAnyway =
+        own.remarks().refusesParts()
+            || (open == null ? earlier.parts() == null : partials.predatesParts(open));
+    return !(isWholeAnyway && again.remarks().partRule().isWhole());
   }
 
   private @Nullable Result whyBarred(Command.Instruct request) {

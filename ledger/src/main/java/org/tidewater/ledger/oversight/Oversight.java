@@ -137,12 +137,23 @@ public final class Oversight {
 
   /** Whoever sends again what a revoked credential had asked for becomes its maker. */
   private void adopt(@Nullable Proposal earlier, Command.Request request, Sender sender) {
-    if (earlier != null
-        && earlier.state() == Proposal.State.WAITING
-        && earlier.maker().isRevoked(credentials)
-        && earlier.isAskedBy(request)) {
+    if (isOrphan(earlier) && requireNonNull(earlier).isAskedBy(request)) {
       ask(earlier.with(sender, earlier.place()));
     }
+  }
+
+  /** The same, for a sender that has asked for this open instruction again in another form. */
+  public void adoptInstruction(ClientId client, Reference reference, Sender sender) {
+    Proposal earlier = proposals.stopping(client, reference, context.nowMillis());
+    if (isOrphan(earlier)) {
+      ask(requireNonNull(earlier).with(sender, earlier.place()));
+    }
+  }
+
+  private boolean isOrphan(@Nullable Proposal proposal) {
+    return proposal != null
+        && proposal.state() == Proposal.State.WAITING
+        && proposal.maker().isRevoked(credentials);
   }
 
   private void lapse(Proposal proposal) {

@@ -163,16 +163,21 @@ public final class Partials {
     return isAsked ? row.instructedMillis() : row.joinedMillis() + SHORT_FOR_MILLIS;
   }
 
+  /** Such an instruction stays whole, whatever it said. */
+  public boolean predatesParts(InstructionRow row) {
+    return row.number() <= lastOldNumber;
+  }
+
   private boolean maySplit(InstructionRow row) {
     if (row.kind() != Kind.TRADE
-        || row.number() <= lastOldNumber
+        || predatesParts(row)
         || !isOn(row, OUT)
         || !isOn(row, IN)) {
       return false;
     }
     Order.Settle order = row.order();
     PartOffer theirs = row.division().theirs();
-    return !order.remarks().partRule().isWhole()
+    return !order.remarks().refusesParts()
         && order.leastPart() != 0
         && (theirs == null || unitsOf(theirs, row) != 0)
         && leastPartOf(row).amount().units() < row.units(row.securities());

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.pool;
 
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -62,6 +63,9 @@ public final class Pools {
   private final Instructions instructions;
   private final PoolTable table = new PoolTable();
 
+  /** Only during a run of copies within an entry, each of which would decode its whole block. */
+  private final Map<String, Instruction> blocksOfCopies = new HashMap<>();
+
   public Pools(
       Context context,
       Archive archive,
@@ -77,6 +81,10 @@ public final class Pools {
 
   /** Passes on to {@link Oversight} whatever has nothing to do with a pool. */
   public Result serve(Command.Request request, Sender sender) {
+    if (request instanceof Command.Instruct sent && isCopy(sent)) {
+      return takeCopy(sent, sender);
+    }
+    forgetBlocks();
     Result own = null;
     if (request instanceof Command.Instruct sent) {
       own =
@@ -90,6 +98,31 @@ public final class Pools {
       own = claim(claim, sender);
     }
     return own != null ? own : oversight.serve(request, sender);
+  }
+
+  /** Must end each entry. */
+  public void forgetBlocks() {
+    blocksOfCopies.clear();
+  }
+
+  private boolean isCopy(Command.Instruct sent) {
+    return Pooling.poolOf(sent.order()) != null
+        && noteOn(sent).equals(archive.noteOn(Subject.part(sent.client(), sent.reference())));
+  }
+
+  /** A copy of any part asks for its block again, as that was gathered. */
+  private Result takeCopy(Command.Instruct part, Sender sender) {
+    Reference id = requireNonNull(Pooling.poolOf(part.order())).id();
+    blocksOfCopies.computeIfAbsent(
+        WaitingPool.keyOf(part.client(), id),
+        _ -> instructions.lookUp(part.client(), id, Abridgement.BRIEF));
+    Result answer = answerCopy(part);
+    if (answer instanceof Result.Accepted(var block, _)
+        && block.reference().equals(id)
+        && block.order().amendment() + block.order().reallocation() == 0) {
+      oversight.adoptInstruction(part.client(), id, sender);
+    }
+    return answer;
   }
 
   /** Parts that came in the lost span lead to their block again, though no copy of one is known. */
@@ -127,6 +160,8 @@ public final class Pools {
     String note = archive.noteOn(Subject.part(sent.client(), sent.reference()));
     if (note != null) {
       return note.equals(noteOn(sent)) ? answerCopy(sent) : CONFLICT;
+    } else if (alone instanceof Result.Accepted) {
+      return CONFLICT; // It came in no pool before, and stays in none.
     } else if (!(alone instanceof Result.Done) && !isOfTheWhole(alone)) {
       return alone;
     }
@@ -149,6 +184,11 @@ public final class Pools {
 
   private Result answerCopy(Command.Instruct part) {
     Instruction known = clerk.lookUpBriefly(part.client(), part.reference());
+    if (known == null) { // 0.6.0 dropped a block's list of parts as it changed its shares.
+      Instruction block =
+          block(part.client(), requireNonNull(Pooling.poolOf(part.order())).id(), Abridgement.BRIEF);
+      known = block == null || Pooling.isGathered(block.order()) ? null : block;
+    }
     return known == null
         ? new Result.Refused(Refusal.REFERENCE_USED_FOR_DATE, Field.REFERENCE)
         : new Result.Accepted(known, false);
@@ -344,9 +384,16 @@ public final class Pools {
     if (pool != null && part != null) {
       return pool.view(part);
     }
-    Instruction block = id == null ? null : instructions.lookUp(client, id, how);
+    Instruction block = id == null ? null : block(client, id, how);
     Instruction narrowed = block == null ? null : narrowed(block, reference);
     return narrowed != null ? narrowed : own;
+  }
+
+  private @Nullable Instruction block(ClientId client, Reference id, Abridgement how) {
+    Instruction known = blocksOfCopies.get(WaitingPool.keyOf(client, id));
+    return known != null && how.equals(Abridgement.BRIEF)
+        ? known
+        : instructions.lookUp(client, id, how);
   }
 
   /** Null if the block has no such part. */

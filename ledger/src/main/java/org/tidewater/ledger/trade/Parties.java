@@ -299,7 +299,7 @@ public final class Parties {
         new Amendments(table, days, naming, revocations, arrivals, departures, driver, refusals);
     Reallocations reallocations = new Reallocations(table, changes, partials.policies());
     References references =
-        new References(context, archive, table, views, refusals, amendments, reallocations);
+        new References(context, archive, table, views, refusals, amendments, reallocations, partials);
     Vetting vetting =
         new Vetting(
             context, book, archive, credentials, table, footprint, parents, pacer, days, naming);

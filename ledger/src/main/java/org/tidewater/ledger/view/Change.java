@@ -11,8 +11,13 @@ public sealed interface Change {
 
   long atMillis();
 
-  /** An instruction as it stood just after the change, which may be its outcome. */
-  record OfInstruction(long number, long atMillis, Instruction instruction) implements Change {}
+  /**
+   * An instruction as it stood just after the change, which may be its outcome.
+   *
+   * @param partsTold how many of its settled parts earlier changes have had
+   */
+  record OfInstruction(long number, long atMillis, Instruction instruction, int partsTold)
+      implements Change {}
 
   /** An allegement that has come, or that {@code hasGone} since it was matched or withdrawn. */
   record OfAllegement(long number, long atMillis, Allegement allegement, boolean hasGone)

@@ -12,7 +12,7 @@ public final class ChangeViews {
   public static StatusChange of(ClientId client, Change change) {
     Instant at = Instant.ofEpochMilli(change.atMillis());
     return switch (change) {
-      case Change.OfInstruction(long number, long atMillis, var instruction) ->
+      case Change.OfInstruction(long number, long atMillis, var instruction, _) ->
           new StatusChange(
               number,
               at,

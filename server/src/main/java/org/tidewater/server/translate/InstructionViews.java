@@ -1,5 +1,6 @@
 package org.tidewater.server.translate;
 
+import org.tidewater.ledger.command.Pooling;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
@@ -137,15 +138,16 @@ public final class InstructionViews {
 
   private static @Nullable Pool pool(String reference, Order.Settle order) {
     Remarks.Pool awaited = order.remarks().pool();
-    PartList list = order.remarks().parts();
+    boolean isGathered = Pooling.isGathered(order);
     List<Pool.Part> parts =
-        list.equals(PartList.NONE)
-            ? null
-            : list.all().stream().map(part -> part(part, order.cash())).toList();
+        isGathered
+            ? order.remarks().parts().all().stream().map(part -> part(part, order.cash())).toList()
+            : List.of();
+    List<Pool.Part> shown = parts.isEmpty() ? null : parts;
     if (awaited != null) {
-      return new Pool(awaited.id().value(), awaited.size(), parts);
+      return new Pool(awaited.id().value(), awaited.size(), shown);
     }
-    return parts == null ? null : new Pool(reference, null, parts);
+    return isGathered ? new Pool(reference, null, shown) : null;
   }
 
   private static Pool.Part part(PartList.Part part, @Nullable Split cash) {
@@ -185,7 +187,9 @@ public final class InstructionViews {
       Leg least = rule.least().rescaled(requireNonNull(order.securities()).asset());
       request.leastPart(least.asset(), least.amount().units());
     }
-    request.whole(rule.isWhole());
+    if (rule.stance() != PartRule.Stance.UNSTATED) {
+      request.whole(rule.isWhole());
+    }
     ByName terms = order.byName();
     if (terms != null) {
       request

@@ -153,16 +153,15 @@ public final class Orders {
   /** Any instruction may refuse parts, but that is kept only where it could have some. */
   private static Order.Settle splitting(Order.Settle order, InstructionRequest request) {
     boolean isWhole = Boolean.TRUE.equals(request.whole());
-    if (request.leastPart() == null && !isWhole) {
+    if (request.leastPart() == null && request.whole() == null) {
       return order;
     }
     Split securities = order.securities();
     Split cash = order.cash();
     boolean isTradeByName = order.byName() != null && securities != null && cash != null;
     if (request.leastPart() == null) {
-      return isTradeByName
-          ? order.remarked(order.remarks().splitting(new PartRule(null, true)))
-          : order;
+      PartRule rule = new PartRule(null, isWhole ? PartRule.Stance.WHOLE : PartRule.Stance.ALLOWS);
+      return isTradeByName ? order.remarked(order.remarks().splitting(rule)) : order;
     } else if (isWhole) {
       throw Fields.invalid("least_part", "an instruction has either this or whole");
     } else if (!isTradeByName

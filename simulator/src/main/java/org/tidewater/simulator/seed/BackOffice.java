@@ -261,7 +261,7 @@ final class BackOffice {
           switch (change) {
             case Change.OfAllegement(_, _, var one, boolean hasGone) ->
                 hasGone ? alleged.remove(one.id()) : alleged.add(one.id());
-            case Change.OfInstruction(_, _, var now) -> {
+            case Change.OfInstruction(_, _, var now, _) -> {
               Instruction before = told.put(now.reference(), now);
               yield before == null || !before.status().isFinal();
             }

@@ -110,7 +110,12 @@ public final class ChangeEndpoints implements EventSource<Change> {
         request,
         reply,
         changes.size(),
-        out -> changes.forEach(change -> Advices.write(out, view(change), market)));
+        out -> changes.forEach(change -> advise(out, change, market)));
+  }
+
+  private void advise(Writer out, Change change, Market market) {
+    int partsTold = change instanceof Change.OfInstruction one ? one.partsTold() : 0;
+    Advices.write(out, view(change), partsTold, market);
   }
 
   private StatusChange view(Change change) {
@@ -144,19 +149,19 @@ public final class ChangeEndpoints implements EventSource<Change> {
     StringBuilder events = new StringBuilder();
     for (Change change : changes) {
       events.append("id: ").append(change.number()).append('\n');
-      linesOf(view(change)).forEach(line -> events.append("data: ").append(line).append('\n'));
+      linesOf(change).forEach(line -> events.append("data: ").append(line).append('\n'));
       events.append('\n');
     }
     return ByteBufUtil.writeUtf8(allocator, events);
   }
 
-  private List<String> linesOf(StatusChange change) {
+  private List<String> linesOf(Change change) {
     if (!inIso) {
-      return List.of(Json.MAPPER.writeValueAsString(change));
+      return List.of(Json.MAPPER.writeValueAsString(view(change)));
     }
     Market market = new PublishedMarket(caller.rulebook());
     ByteArrayOutputStream messages = new ByteArrayOutputStream();
-    Writer.many(messages, out -> Advices.write(out, change, market));
+    Writer.many(messages, out -> advise(out, change, market));
     return Writer.messagesOf(messages.toString(UTF_8));
   }
 }

@@ -70,7 +70,7 @@ public final class IsoReads {
           }
           Consumer<Writer> confirmations = out -> Sese025.write(out, state, market(request));
           String asked = request.reference().value();
-          if (!asked.equals(state.reference())) {
+          if (!state.ofPart(asked).reference().equals(state.reference())) {
             send(reply, Writer.one(out -> Sese025.writePart(out, state, asked, market(request))));
           } else if (Sese025.hasSeveral(state)) {
             sendMany(request, reply, messagesOf(state), confirmations);
