@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.command.Premises;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -197,6 +198,16 @@ public final class Ledger implements StateMachine {
   @Override
   public boolean wasTurnedAway(ClientId client, String digest, long afterRefusal) {
     return parts.reception.wasTurnedAway(client, digest, afterRefusal);
+  }
+
+  @Override
+  public long stampOn(ClientId client, String digest) {
+    return parts.reception.stampOn(client, digest);
+  }
+
+  @Override
+  public int checksumOf(Premises premises) {
+    return parts.reception.checksumOf(premises);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.command.Premises;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -120,6 +121,12 @@ public interface LedgerReader {
 
   /** Whether a copy of that request was turned away, later than the refusal of this number. */
   boolean wasTurnedAway(ClientId client, String digest, long afterRefusal);
+
+  /** The latest time of any {@link Command.Stamp} with this digest, or 0. */
+  long stampOn(ClientId client, String digest);
+
+  /** As {@link Command.Provided#seen}. */
+  int checksumOf(Premises premises);
 
   /** Looks at every asset, so it is for metrics. */
   Exposure exposure(long wallMillis);

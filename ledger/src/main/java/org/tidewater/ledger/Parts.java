@@ -196,6 +196,7 @@ final class Parts {
   private void posted(Account account, Asset asset, long amount, long balance, Cause cause) {
     journal.post(account, asset, amount, balance, cause);
     actions.posted(account, asset, amount, balance, cause);
+    parties.posted();
     if (amount < 0) {
       parties.allocator().debited(asset);
     }

@@ -90,6 +90,11 @@ public record InstructionState(
     return waiting != null && waiting.legToCome() != null;
   }
 
+  /** Whether it is matched, and its counterparty has yet to ask for a cancel. */
+  public boolean needsConsentToCancel() {
+    return matching == Matching.MATCHED && !Boolean.TRUE.equals(counterpartyCancelRequested);
+  }
+
   /** Whether a loss has ended it, or what was left of it. */
   public boolean wasLost() {
     return status == InstructionStatus.LOST

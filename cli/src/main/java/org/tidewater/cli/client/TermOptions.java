@@ -105,7 +105,7 @@ final class TermOptions {
                       || given(InstructionField.SECURITIES_ALLOCATIONS) != null)
                   && Objects.equals(base.cashAccount(), base.securitiesAccount()));
 
-      case LEAST_PART -> given(InstructionField.WHOLE) != null;
+      case LEAST_PART -> Boolean.TRUE.equals(given(InstructionField.WHOLE));
       case WHOLE -> given(InstructionField.LEAST_PART) != null;
       default -> false;
     };

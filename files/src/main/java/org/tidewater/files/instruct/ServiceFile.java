@@ -1,5 +1,8 @@
 package org.tidewater.files.instruct;
 
+import static java.util.Objects.requireNonNullElse;
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,7 +88,7 @@ public final class ServiceFile implements Messages.Reader {
             .orElse(null);
     checkHeader(number, kind == null ? Sese023.KIND : kind.message());
     List<ServiceRequest> asked =
-        kind == null ? List.of() : new ServiceMessage(kind, message, id()).requests();
+        kind == null ? List.of() : new ServiceMessage(kind, message, inHeader("BizMsgIdr"), madeMillis()).requests();
     requests.put(number, asked);
     instructions += kind == null ? 1 : 0;
     items += Math.max(1, asked.size());
@@ -116,9 +119,18 @@ public final class ServiceFile implements Messages.Reader {
     }
   }
 
-  private @Nullable String id() {
+  /** 0 unless it is a time with an offset. The standard's header has it in UTC. */
+  private long madeMillis() {
+    try {
+      return OffsetDateTime.parse(requireNonNullElse(inHeader("CreDt"), "")).toInstant().toEpochMilli();
+    } catch (DateTimeException | ArithmeticException _) {
+      return 0;
+    }
+  }
+
+  private @Nullable String inHeader(String name) {
     return Stream.ofNullable(header)
-        .flatMap(own -> own.texts("BizMsgIdr").stream())
+        .flatMap(own -> own.texts(name).stream())
         .filter(text -> !text.isEmpty())
         .findFirst()
         .orElse(null);

@@ -54,10 +54,12 @@ final class ServiceMessage {
   private final Kind kind;
   private final Element message;
   private final @Nullable String id;
+  private final long madeMillis;
   private final List<String> faults = new ArrayList<>();
 
-  /** {@code id} is from its business header. */
-  ServiceMessage(Kind kind, Element message, @Nullable String id) {
+  /** {@code id} and {@code madeMillis} are from its business header. */
+  ServiceMessage(Kind kind, Element message, @Nullable String id, long madeMillis) {
+    this.madeMillis = madeMillis;
     this.kind = kind;
     this.message = message;
     this.id = id;
@@ -81,6 +83,7 @@ final class ServiceMessage {
         .mapToObj(place ->
             new ServiceRequest(
                 id,
+                madeMillis,
                 digest,
                 place,
                 references.get(place),
@@ -98,8 +101,8 @@ final class ServiceMessage {
       text.append('\0').append(references.get(place)).append('\0');
       if (asked.get(place) instanceof ServiceRequest.Hold(boolean held)) {
         text.append(held);
-      } else if (asked.get(place) instanceof ServiceRequest.Prioritise(int priority)) {
-        text.append(priority);
+      } else if (asked.get(place) instanceof ServiceRequest.Prioritise change) {
+        text.append(change.priority());
       }
     }
     return Tokens.sha256(text.toString());
@@ -145,7 +148,7 @@ final class ServiceMessage {
 
   private Asks modification(Element part) {
     String held = value(part, Words::flag, "HldInd/Ind", "HldInd");
-    Integer priority = value(part, Priorities::fromIso, "Prty/Nmrc");
+    Integer priority = value(part, Priorities::number, "Prty/Nmrc");
     if (id == null) {
       faults.add("it needs a business header before it, whose BizMsgIdr tells it from a copy");
     }

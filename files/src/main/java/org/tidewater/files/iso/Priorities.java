@@ -9,14 +9,21 @@ public final class Priorities {
   private Priorities() {}
 
   public static int fromIso(String text) {
+    return of(number(text));
+  }
+
+  public static int number(String text) {
     if (!text.matches("\\d{1,4}")) {
       throw new IllegalArgumentException("expected four digits");
     }
-    return Math.max(0, NORMAL - Integer.parseInt(text));
+    return Integer.parseInt(text);
   }
 
-  /** Only for what {@link #fromIso} gave. */
-  static String toIso(int priority) {
-    return String.format(Locale.ROOT, "%04d", NORMAL - priority);
+  static int of(int number) {
+    return Math.max(0, NORMAL - number);
+  }
+
+  static String text(int number) {
+    return String.format(Locale.ROOT, "%04d", number);
   }
 }

@@ -48,9 +48,9 @@ public sealed interface ServiceAnswer {
     String underWay = "it takes effect if the attempt that is under way fails";
     return switch (request.asks()) {
       case ServiceRequest.Cancel _ ->
-          state.matching() == null || Boolean.TRUE.equals(state.counterpartyCancelRequested())
-              ? new Pending(request, "OTHR", underWay)
-              : new Pending(request, "CONF", "it may settle until the counterparty agrees");
+          state.needsConsentToCancel()
+              ? new Pending(request, "CONF", "it may settle until the counterparty agrees")
+              : new Pending(request, "OTHR", underWay);
       case ServiceRequest.Hold(boolean held)
           when held
               && (status == InstructionStatus.LOCKED || status == InstructionStatus.OVERDUE) ->

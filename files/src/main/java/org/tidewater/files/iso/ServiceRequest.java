@@ -10,12 +10,14 @@ import org.tidewater.api.json.InstructionRequest;
  * A message, or one part of it, about an instruction that was sent before.
  *
  * @param messageId from its business header
+ * @param madeMillis when that header says that it was made, or 0
  * @param messageDigest of all that its message asks. Ledgers store what is made from it
  * @param place among the requests of its message, from 0
  * @param stated the terms that it says the instruction has
  */
 public record ServiceRequest(
     @Nullable String messageId,
+    long madeMillis,
     String messageDigest,
     int place,
     String reference,
@@ -57,7 +59,12 @@ public record ServiceRequest(
 
   public record Hold(boolean held) implements Asks {}
 
-  public record Prioritise(int priority) implements Asks {}
+  /** {@code stated} is the message's own number, of which many mean the lowest priority. */
+  public record Prioritise(int stated) implements Asks {
+    public int priority() {
+      return Priorities.of(stated);
+    }
+  }
 
   public record Status() implements Asks {}
 

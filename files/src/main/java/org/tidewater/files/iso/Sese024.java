@@ -1,5 +1,8 @@
 package org.tidewater.files.iso;
 
+import static java.util.stream.Collectors.toSet;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
@@ -94,7 +97,7 @@ public final class Sese024 {
   }
 
   /**
-   * Answers each instruction of a file that was refused whole. One with no fault of its own is not
+   * Answers each instruction of a file that was refused whole. One with a message that has no fault is not
    * rejected, since another file may have brought it already.
    */
   public static void writeMalformed(Writer out, FileException refusal) {
@@ -104,6 +107,13 @@ public final class Sese024 {
       String reference = refusal.references().getOrDefault(problem.row(), "");
       faults.computeIfAbsent(reference, _ -> new ArrayList<>()).add(problem);
     }
+    Set<String> alsoSound = new HashSet<>();
+    Set<Long> faulty = refusal.problems().stream().map(Problem::row).collect(toSet());
+    refusal.references().forEach((row, reference) -> {
+      if (!faulty.contains(row)) {
+        alsoSound.add(reference);
+      }
+    });
     String elsewhere = "not carried out, for a fault in its file: " + refusal.problems().getFirst();
     faults.forEach((reference, own) ->
         advice(
@@ -112,8 +122,11 @@ public final class Sese024 {
             () -> {
               if (own.isEmpty()) {
                 ownStatus(out, "RTRY", elsewhere);
+              } else if (alsoSound.contains(reference)) {
+                ownStatus(out, "RTRY", "not carried out: " + own.getFirst());
+              } else {
+                own.forEach(problem -> fault(out, problem));
               }
-              own.forEach(problem -> fault(out, problem));
             }));
   }
 
@@ -176,9 +189,9 @@ public final class Sese024 {
       out.status(
           path + "/PdgCxl",
           OTHER,
-          state.matching() == null
-              ? "it is cancelled if this attempt fails"
-              : "it is cancelled once the counterparty agrees");
+          state.needsConsentToCancel()
+              ? "it is cancelled once the counterparty agrees"
+              : "it is cancelled if this attempt fails");
     } else if (Boolean.TRUE.equals(state.counterpartyCancelRequested()) && !hasSettled(state)) {
       out.put(path + "/CxlReqd/AddtlRsnInf", "the counterparty asks to cancel");
     } else {

@@ -16,8 +16,8 @@ final class Sese031 {
           out.put("ReqDtls/Ref/AcctOwnrTxId", Aliases.reference(request.reference()));
           if (request.asks() instanceof ServiceRequest.Hold(boolean held)) {
             out.put("ReqDtls/HldInd/Ind", held);
-          } else if (request.asks() instanceof ServiceRequest.Prioritise(int priority)) {
-            out.put("ReqDtls/Prty/Nmrc", Priorities.toIso(priority));
+          } else if (request.asks() instanceof ServiceRequest.Prioritise(int stated)) {
+            out.put("ReqDtls/Prty/Nmrc", Priorities.text(stated));
           }
           switch (answer) {
             case ServiceAnswer.Done _ -> out.put("PrcgSts/Cmpltd", "");

@@ -59,6 +59,9 @@ public final class AccessCheck {
       case Command.Invalid item -> item.client().equals(grant.client()) ? null : FORBIDDEN;
       case Command.TurnedAway item -> item.client().equals(grant.client()) ? null : FORBIDDEN;
       case Command.UseUp item -> item.client().equals(grant.client()) ? null : FORBIDDEN;
+      case Command.Stamp item -> item.client().equals(grant.client()) ? null : FORBIDDEN;
+      case Command.Provided own ->
+          own.premises().client().equals(grant.client()) ? null : FORBIDDEN;
       case Command.Watch own -> own.client().equals(grant.client()) ? null : FORBIDDEN;
       case Control control -> check(grant.subtree(), control);
       case Approving.Decide _ -> null;

@@ -31,6 +31,8 @@ public sealed interface Command {
           Command.Invalid,
           Command.TurnedAway,
           Command.UseUp,
+          Command.Stamp,
+          Command.Provided,
           Command.Watch,
           Command.Admit,
           Command.CloseChild,
@@ -162,6 +164,17 @@ public sealed interface Command {
    * that lets the request act can refuse it.
    */
   record UseUp(ClientId client, String digest) implements Request {}
+
+  /** Keeps when its sender made the newest request of some kind, by that sender's own clock. */
+  record Stamp(ClientId client, String digest, long madeMillis) implements Request {}
+
+  /**
+   * A replica has judged the next {@code requests} of this entry by a read of the books. They and
+   * this are refused, with {@link Refusal#GROUNDS_CHANGED}, unless that read would give the same now.
+   *
+   * @param seen the checksum that it gave
+   */
+  record Provided(Premises premises, int seen, int requests) implements Request {}
 
   /**
    * A client starts or stops the feed of its changes of status.

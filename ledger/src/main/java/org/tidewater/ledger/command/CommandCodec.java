@@ -60,6 +60,14 @@ public final class CommandCodec {
         used.client().write(out.writeByte(48));
         out.writeString(used.digest());
       }
+      case Command.Stamp(var client, var digest, long madeMillis) -> {
+        client.write(out.writeByte(43));
+        out.writeString(digest).writeLong(madeMillis);
+      }
+      case Command.Provided(var premises, int seen, int requests) -> {
+        premises.write(out.writeByte(44));
+        out.writeInt(seen).writeInt(requests);
+      }
       case Command.Watch(var client, boolean isOn, var revision) -> {
         client.write(out.writeByte(49));
         revision.write(out.writeBoolean(isOn));
@@ -201,6 +209,8 @@ public final class CommandCodec {
       case 11 ->
           new Command.InOrder(in.readInt(), ClientId.read(in), in.readNullable(Reference::read));
       case 13 -> new Command.Invalid(ClientId.read(in), Reference.read(in));
+      case 43 -> new Command.Stamp(ClientId.read(in), in.readString(), in.readLong());
+      case 44 -> new Command.Provided(Premises.read(in), in.readInt(), in.readInt());
       case 47 -> new Command.TurnedAway(ClientId.read(in), in.readString(), in.readInt());
       case 48 -> new Command.UseUp(ClientId.read(in), in.readString());
       case 49 -> new Command.Watch(ClientId.read(in), in.readBoolean(), Revision.read(in));

@@ -184,6 +184,17 @@ public record Instruction(
   }
 
   /**
+   * Whether its counterparty may have been told of a settlement that no view here can show, for an
+   * overdue leg. That is so of a part, and of securities alone, which could be a cheating seller's
+   * gift. A booked cash leg proves that a whole trade has settled, since the cash root decides.
+   */
+  public boolean mayLackASettlement(long nowMillis) {
+    return isDecided()
+        && isOverdue(nowMillis)
+        && (parts() != null || requireNonNull(standing).legToCome() == Tree.CASH);
+  }
+
+  /**
    * The trees that may hold news of a settlement that this view lacks. One that is decided waits
    * for its other leg only until that is overdue, since it already shows how the trade ended. No
    * parent may hear of one that this ledger decides.

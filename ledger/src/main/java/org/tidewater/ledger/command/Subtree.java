@@ -24,6 +24,15 @@ public record Subtree(@Nullable AccountPath top) {
     return least;
   }
 
+  /** The least that covers both. */
+  public Subtree widenedTo(Subtree other) {
+    Subtree least = this;
+    while (!least.covers(other)) {
+      least = new Subtree(requireNonNull(least.top).parent());
+    }
+    return least;
+  }
+
   public boolean isWhole() {
     return top == null;
   }

@@ -44,9 +44,14 @@ public final class Sweep {
   }
 
   public void run(long nowMillis, IntConsumer visit) {
+    run(nowMillis, ROWS_A_MILLISECOND, 1, visit);
+  }
+
+  /** At a pace of its caller's. */
+  public void run(long nowMillis, int rows, long everyMillis, IntConsumer visit) {
     if (nowMillis >= nextMillis()) {
-      nextMillis = nowMillis + 1;
-      step(ROWS_A_MILLISECOND, visit);
+      nextMillis = nowMillis + everyMillis;
+      step(rows, visit);
     }
   }
 

@@ -53,6 +53,9 @@ public final class Feeds {
     /** Has the instruction in this slot {@linkplain #touch touched}. */
     void touch(int party);
 
+    /** Has all whose views may have changed under them touched, in later entries. */
+    void touchAllSoon();
+
     Allegements allegements();
   }
 
@@ -101,12 +104,20 @@ public final class Feeds {
 
   public Result change(Command.Watch request) {
     Feed feed = feeds.get(request.client().value());
-    if (request.isOn() == (feed != null && feed.isOn)) {
+    if (feed == null && !request.isOn()) {
       return Result.DONE;
     }
     Feed known = feeds.computeIfAbsent(request.client().value(), _ -> new Feed());
     return known.revision.guard(
-        request.revision(), false, Field.CHANGES_REVISION, () -> turn(request.client(), known));
+        request.revision(),
+        request.isOn() == known.isOn,
+        Field.CHANGES_REVISION,
+        () -> {
+          known.revision = known.revision.next();
+          if (request.isOn() != known.isOn) {
+            turn(request.client(), known);
+          }
+        });
   }
 
   private void turn(ClientId client, Feed feed) {
@@ -114,7 +125,6 @@ public final class Feeds {
       feed.breakOff(0);
     }
     feed.isOn = !feed.isOn;
-    feed.revision = feed.revision.next();
     feed.lastEvent = archive.events().after(client, 0, 0).last();
     added++; // A stream of a feed that has stopped must end.
     recount();
@@ -170,6 +180,7 @@ public final class Feeds {
       }
     });
     books.allegements().partiesLike(first).forEach(books::touch);
+    books.touchAllSoon();
   }
 
   private void tellOfStatus(ClientId client, Reference reference) {

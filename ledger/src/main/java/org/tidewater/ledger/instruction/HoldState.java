@@ -16,7 +16,8 @@ import org.tidewater.protocol.wire.ByteWriter;
 /**
  * Whether an instruction is on hold, and who may release it.
  *
- * @param placedBy the widest sub-tree of those that have held it since its last release, or null
+ * @param placedBy the least sub-tree that covers all who have held it since its last release, or
+ *     null
  * @param revision how many holds and releases it has taken, those that changed nothing too
  * @param cause {@link Cause#APPROVAL} only if it has no other hold
  */
@@ -97,7 +98,7 @@ public record HoldState(@Nullable Subtree placedBy, Revision revision, Cause cau
   /** A rejection comes before any other cause. */
   private HoldState heldBy(Subtree sender, Cause next) {
     return new HoldState(
-        placedBy != null && cause != Cause.APPROVAL && placedBy.covers(sender) ? placedBy : sender,
+        placedBy != null && cause != Cause.APPROVAL ? placedBy.widenedTo(sender) : sender,
         revision.next(),
         cause == Cause.REJECTED ? cause : next);
   }

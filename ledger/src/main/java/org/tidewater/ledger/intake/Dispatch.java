@@ -64,6 +64,7 @@ public record Dispatch(
       case Command.Invalid _ -> new Result.Refused(Refusal.INVALID_ITEM, Field.NONE);
       case Command.TurnedAway refused -> remember(refused);
       case Command.UseUp used -> refusals.note(used);
+      case Command.Stamp stamp -> refusals.note(stamp);
       case Command.Watch change -> feeds.change(change);
       case Command.Admit admit -> admit(admit.child());
       case Carding.Revoke revoke -> refusals.guard(revoke, () -> counterparties.change(revoke));
@@ -73,7 +74,7 @@ public record Dispatch(
       case Control control -> controls.apply(control, signer);
       case Access.Issue issue -> access.issue(issue);
       case Access.Revoke revoke -> access.revoke(revoke);
-      case Command.InEpoch _, Access.Signed _, Access.FromFile _, Approving _, Command.InOrder _ ->
+      case Command.InEpoch _, Access.Signed _, Access.FromFile _, Approving _, Command.InOrder _, Command.Provided _ ->
           new Result.Refused(Refusal.FORBIDDEN, Field.NONE);
       case Command.Restrict restrict -> noting(restrict.child(), restrictions.change(restrict));
       case Command.CloseChild close -> noting(close.child(), restrictions.close(close));

@@ -188,6 +188,26 @@ public final class PastRefusals {
     return Result.DONE;
   }
 
+  /** The time takes the place of a refusal's number, since it too shuts out all that is older. */
+  Result note(Command.Stamp stamp) {
+    Subject subject = Subject.screened(stamp.client(), stamp.digest());
+    if (stamp.madeMillis() > stampOn(subject)) {
+      long count = countAfter(archive.latestRefusal(subject));
+      archive.add(subject, new StoredRefusal(count, stamp.madeMillis(), USED_BY_CONTROL, 0));
+    }
+    return Result.DONE;
+  }
+
+  long stampOn(Subject subject) {
+    StoredRefusal latest = archive.latestRefusal(subject);
+    return latest == null ? 0 : latest.number();
+  }
+
+  /** Grows with everything that is kept of it. */
+  long countOf(Subject subject) {
+    return countAfter(archive.latestRefusal(subject));
+  }
+
   /** Whether it has been refused, and its sender has not heard of that. */
   boolean stands(Subject subject, ClientId client, long afterRefusal) {
     StoredRefusal latest = archive.latestRefusal(subject);

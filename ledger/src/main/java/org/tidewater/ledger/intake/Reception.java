@@ -1,5 +1,9 @@
 package org.tidewater.ledger.intake;
 
+import org.tidewater.ledger.table.Damage;
+import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.ledger.command.OrderCodec;
+import org.tidewater.ledger.command.Premises;
 import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
@@ -45,6 +49,9 @@ public final class Reception implements Clerk {
 
   private static final Result BOOKS_LOST = new Result.Refused(Refusal.BOOKS_LOST, Field.NONE);
 
+  private static final Result GROUNDS_CHANGED =
+      new Result.Refused(Refusal.GROUNDS_CHANGED, Field.NONE);
+
   private final Context context;
   private final Archive archive;
   private final Credentials credentials;
@@ -61,6 +68,9 @@ public final class Reception implements Clerk {
   private final Dispatch dispatch;
   private final AccessCheck accessCheck;
   private final Pools pools;
+
+  /** How many of this entry's next requests rest on a {@link Command.Provided} that has failed. */
+  private int unfounded;
 
   public Reception(
       Context context,
@@ -96,6 +106,10 @@ public final class Reception implements Clerk {
   }
 
   public Result serve(Command.Request sent) {
+    if (unfounded > 0) {
+      unfounded--;
+      return GROUNDS_CHANGED;
+    }
     MoveList list = oversight.list();
     boolean inList = list.next();
     Command.Request request = ifOfThisEpoch(sent);
@@ -147,6 +161,7 @@ public final class Reception implements Clerk {
   public void endEntry() {
     oversight.list().end();
     pools.forgetBlocks();
+    unfounded = 0;
   }
 
   private Result oversee(Command.Request request) {
@@ -174,7 +189,35 @@ public final class Reception implements Clerk {
 
   @Override
   public Result carryOut(Command.Request request, @Nullable Grant signer) {
-    return dispatch.carryOut(request, signer);
+    return request instanceof Command.Provided condition
+        ? check(condition)
+        : dispatch.carryOut(request, signer);
+  }
+
+  private Result check(Command.Provided condition) {
+    if (checksumOf(condition.premises()) == condition.seen()) {
+      return Result.DONE;
+    }
+    unfounded = condition.requests();
+    return GROUNDS_CHANGED;
+  }
+
+  /** It covers the {@link #grounds} too, so no {@link Command.TurnedAway} behind it fails alone. */
+  public int checksumOf(Premises premises) {
+    ByteWriter out = new ByteWriter().writeInt(grounds());
+    for (Reference reference : premises.references()) {
+      out.writeNullable(
+          lookUpBriefly(premises.client(), reference),
+          (found, _) -> out.writeInt(OrderCodec.contentOf(found.order())));
+    }
+    for (String digest : premises.digests()) {
+      out.writeVarint(refusals.countOf(Subject.screened(premises.client(), digest)));
+    }
+    return Damage.checksum(out.toArray(), 0, out.size());
+  }
+
+  public long stampOn(ClientId client, String digest) {
+    return refusals.stampOn(Subject.screened(client, digest));
   }
 
   private Result serveSigned(Access.Signed signed) {

@@ -107,12 +107,15 @@ public final class InstructionViews {
    */
   static Wait waitOf(InstructionRow row, long nowMillis, Predicate<InstructionRow> isCovered) {
     Wait wait = waitOf(row, nowMillis);
-    boolean isAsking =
-        switch (row.phase()) {
-          case ASKING, RESTING -> row.has(OUT) && row.giving() == Giving.OPEN;
-          default -> false;
-        };
-    return isAsking && row.isOpen() && !isCovered.test(row) ? shortOf(row) : wait;
+    return isAsking(row) && !isCovered.test(row) ? shortOf(row) : wait;
+  }
+
+  /** Whether its status goes by its account's balance, with nothing to wake it as that changes. */
+  public static boolean isAsking(InstructionRow row) {
+    return switch (row.phase()) {
+      case ASKING, RESTING -> row.has(OUT) && row.giving() == Giving.OPEN && row.isOpen();
+      default -> false;
+    };
   }
 
   /** A date opens for a crowd at a pace, so the clock can be ahead of the phase. */

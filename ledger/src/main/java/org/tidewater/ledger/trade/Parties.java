@@ -1,5 +1,6 @@
 package org.tidewater.ledger.trade;
 
+import org.tidewater.ledger.feed.Recheck;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -112,6 +113,7 @@ public final class Parties {
   private final Revocations revocations;
   private final Naming naming;
   private final Partials partials;
+  private final InstructionViews views;
   private final OpenWorkLister openWork;
   private final Sponsorship sponsorship;
   private final Arrivals arrivals;
@@ -122,6 +124,7 @@ public final class Parties {
   private final LostWork lostWork;
   private final Precautions precautions;
   private final Feeds feeds;
+  private final Recheck recheck;
   private final CorporateActions actions;
 
   public Parties(
@@ -191,7 +194,7 @@ public final class Parties {
     rescaling =
         new Rescaling(
             context, book, table, timers, dues, allocator, naming.matching(), driver, byScale);
-    InstructionViews views =
+    views =
         new InstructionViews(context, book, parents, days, naming, revocations);
     openWork = new OpenWorkLister(book, table, views, naming, revocations);
 
@@ -242,6 +245,7 @@ public final class Parties {
             traces,
             driver,
             sweeps.newSweep());
+    recheck = new Recheck(sweeps.newSweep(), slot -> recheck(table.at(slot)));
     precautions = new Precautions(context, archive, credentials, allocator, partials, lostWork);
     arrivals =
         new Arrivals(
@@ -404,19 +408,41 @@ public final class Parties {
     }
   }
 
+  /** Only these two kinds of view depend on more than the instruction's own row. */
+  private void recheck(InstructionRow row) {
+    if (InstructionViews.isAsking(row) || (row.isByName() && !row.isMatched())) {
+      touch(row);
+    }
+  }
+
+  /** Some account's balance has changed. */
+  public void posted() {
+    if (feeds.isOn()) {
+      recheck.owe();
+    }
+  }
+
   private final class FeedsBooks implements Feeds.Books {
     @Override
     public @Nullable Instruction lookUp(ClientId client, Reference reference, Abridgement how) {
-      Instruction found =
-          table.find(client, reference) == null ? null : reception.lookUp(client, reference, how);
-      return found == null
+      InstructionRow row = table.find(client, reference);
+      // Unlike a look-up's, a brief view of a block must show whether it is short.
+      return row == null
           ? null
-          : reception.withNearMiss(client, found, credentials.subtreeOf(client));
+          : views.withNearMiss(
+              views.of(row, row.reference(), row.order(how), views.waitOf(row)),
+              row,
+              credentials.subtreeOf(client));
     }
 
     @Override
     public void touch(int party) {
       Parties.this.touch(table.at(party));
+    }
+
+    @Override
+    public void touchAllSoon() {
+      recheck.owe();
     }
 
     @Override
@@ -555,6 +581,7 @@ public final class Parties {
 
   public void endEntry() {
     timers.endEntry();
+    recheck.run(context.nowMillis());
     feeds.endEntry();
   }
 
@@ -563,7 +590,7 @@ public final class Parties {
         Math.min(
             Math.min(timers.nextMillis(), naming.matching().nextTimerMillis()),
             Math.min(gate.nextTimerMillis(), sweeps.nextTimerMillis())),
-        Math.min(allocator.nextTimerMillis(), readiness.nextTimerMillis()));
+        Math.min(Math.min(allocator.nextTimerMillis(), readiness.nextTimerMillis()), recheck.nextTimerMillis()));
   }
 
   public List<Section> sections() {
@@ -579,6 +606,7 @@ public final class Parties {
     sections.addAll(naming.sections());
     sections.add(guesses.section());
     sections.add(heardDates.section());
+    sections.add(recheck.section());
     sections.addAll(partials.sections());
     return sections;
   }

@@ -26,6 +26,7 @@ class FeedTest {
       ChangeCodec.write(
           7,
           new Instruction(reference, issue, null, Status.SETTLED, false, 0, number, 7, null, null),
+          0,
           out);
       feed.add(out.toArray());
       feed.trimTo(10_000);

@@ -1,5 +1,9 @@
 package org.tidewater.server.http.message;
 
+import org.tidewater.ledger.command.Standing;
+import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Premises;
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -44,6 +48,9 @@ final class MessageBatch {
   private record Found(
       ServiceRequest request, @Nullable Instruction instruction, MessageIds.Use use) {}
 
+  /** One read. {@code seen} is the checksum of all that a control is judged by. */
+  private record Reading(List<Found> found, int seen, int grounds) {}
+
   /** Either its answer is known already, or the ledger's result for its control gives it. */
   private record Step(
       ServiceRequest request,
@@ -55,15 +62,16 @@ final class MessageBatch {
   private final SideJob job;
   private final Consistency consistency;
   private final MessageIds ids;
+  private final boolean areQueries;
   private final List<ServiceRequest> requests = new ArrayList<>();
   private volatile long nowMillis;
 
   /** Takes the first of {@code left}, up to one that must see what another of them has done. */
-  MessageBatch(Caller caller, SideJob job, Consistency ofQueries, List<ServiceRequest> left) {
+  MessageBatch(Caller caller, SideJob job, MessageIds ids, Consistency ofQueries, List<ServiceRequest> left) {
     this.caller = caller;
     this.job = job;
-    this.ids = new MessageIds(caller.client());
-    boolean areQueries = left.getFirst().kind() == Kind.QUERY;
+    this.ids = ids;
+    this.areQueries = left.getFirst().kind() == Kind.QUERY;
     this.consistency = areQueries ? ofQueries : Consistency.AS_IT_STANDS;
     Set<String> references = new HashSet<>();
     for (ServiceRequest next : left.subList(0, Math.min(MOST, left.size()))) {
@@ -83,20 +91,58 @@ final class MessageBatch {
 
   /** {@code silent} has the trees that this file has asked in vain, and gains any more. */
   List<ServiceAnswer> carryOut(Set<Tree> silent) {
-    List<Found> own = job.read(this::lookUp);
-    List<Found> fresh = consistency == Consistency.FRESH ? freshen(own, silent) : own;
-    List<Found> found = fresh == null ? own : fresh;
-    List<Step> steps = found.stream().map(fresh == null ? this::planAlone : this::plan).toList();
-    List<ServiceRequest> unused =
-        found.stream().filter(one -> one.use() == MessageIds.Use.NONE).map(Found::request).toList();
-    Iterator<Result> results =
-        submit(steps.stream().map(Step::control).filter(Objects::nonNull).toList(), unused)
-            .iterator();
+    if (areQueries) {
+      List<Found> own = job.read(this::lookUp);
+      List<Found> fresh = consistency == Consistency.FRESH ? freshen(own, silent) : own;
+      return (fresh == null ? own : fresh)
+          .stream().map(found -> answerQuery(found, fresh == null)).toList();
+    }
+    Premises premises =
+        new Premises(
+            caller.client(),
+            requests.stream().map(MessageBatch::referenceOf).filter(Objects::nonNull).toList(),
+            MessageIds.digestsOf(requests));
+    List<ServiceAnswer> answers = null;
+    while (answers == null) {
+      answers =
+          control(
+              premises,
+              job.read(
+                  books -> new Reading(lookUp(books), books.checksumOf(premises), books.grounds())));
+    }
+    return answers;
+  }
+
+  /** Null if another write has come between the read and the entry, which then does nothing. */
+  private @Nullable List<ServiceAnswer> control(Premises premises, Reading read) {
+    List<Step> steps = read.found().stream().map(this::plan).toList();
+    List<Command.Request> entry = new ArrayList<>();
+    steps.stream().map(Step::control).filter(Objects::nonNull).forEach(entry::add);
+    entry.addAll(
+        ids.usingUp(
+            read.found().stream()
+                .filter(one -> one.use() == MessageIds.Use.NONE)
+                .map(Found::request)
+                .toList()));
+    entry.addAll(ids.stamping(requestsOf(steps, step -> step.control() != null)));
+    entry.addAll(ids.turningAway(requestsOf(steps, step -> step.control() == null), read.grounds()));
+    Iterator<Result> results = Collections.emptyIterator();
+    if (!entry.isEmpty()) {
+      entry.addFirst(new Command.Provided(premises, read.seen(), entry.size()));
+      results = submit(entry).iterator();
+      if (results.next() instanceof Result.Refused no && no.reason() == Refusal.GROUNDS_CHANGED) {
+        return null;
+      }
+    }
     List<ServiceAnswer> answers = new ArrayList<>();
     for (Step step : steps) {
       answers.add(step.answer() != null ? step.answer() : conclude(step, results.next()));
     }
     return answers;
+  }
+
+  private static List<ServiceRequest> requestsOf(List<Step> steps, Predicate<Step> which) {
+    return steps.stream().filter(which).map(Step::request).toList();
   }
 
   /** Asks only the trees that a look-up of each would. Null if one of them does not answer. */
@@ -121,17 +167,22 @@ final class MessageBatch {
     return found.instruction() == null ? Set.of() : found.instruction().treesToAsk(nowMillis);
   }
 
-  /** For a query with no word from above. Its failure must not stop the requests behind it. */
-  private Step planAlone(Found found) {
-    if (treesToAsk(found).isEmpty()
-        || LookUp.outOfTime(requireNonNull(found.instruction())) instanceof Answer.Ok) {
-      return plan(found);
-    }
+  /** It fails where a look-up would, but that must not stop the requests behind it. */
+  private ServiceAnswer answerQuery(Found found, boolean lacksWordFromAbove) {
+    Instruction own = found.instruction();
+    boolean isUnsure =
+        own != null
+            && consistency == Consistency.FRESH
+            && (own.mayLackASettlement(nowMillis)
+                || (lacksWordFromAbove
+                    && !treesToAsk(found).isEmpty()
+                    && !(LookUp.outOfTime(own) instanceof Answer.Ok)));
     String why =
         "a ledger above is cut off, so no status is sure; ask again, or with"
             + " consistency=as_it_stands (--as-it-stands)";
-    return new Step(
-        found.request(), null, new ServiceAnswer.Rejected(found.request(), "OTHR", why), null);
+    return isUnsure
+        ? new ServiceAnswer.Rejected(found.request(), "OTHR", why)
+        : requireNonNull(plan(found).answer());
   }
 
   private List<Found> lookUp(LedgerReader books) {
@@ -162,13 +213,14 @@ final class MessageBatch {
     ServiceRequest request = found.request();
     InstructionState state =
         found.instruction() == null ? null : view(found.instruction()).ofPart(request.reference());
-    ServiceAnswer answer = answerAtOnce(request, state, found.use());
+    ServiceAnswer answer = answerAtOnce(found, state);
     return new Step(request, state, answer, answer == null ? controlOf(request, state) : null);
   }
 
   /** Null if it is for the ledger to judge. It is told of a control that finds nothing, too. */
-  private static @Nullable ServiceAnswer answerAtOnce(
-      ServiceRequest request, @Nullable InstructionState state, MessageIds.Use use) {
+  private static @Nullable ServiceAnswer answerAtOnce(Found found, @Nullable InstructionState state) {
+    ServiceRequest request = found.request();
+    MessageIds.Use use = found.use();
     if (request.asks() instanceof ServiceRequest.Unfit unfit) {
       return new ServiceAnswer.Rejected(request, "OTHR", unfit.why());
     } else if (use == MessageIds.Use.BY_ANOTHER) {
@@ -191,20 +243,39 @@ final class MessageBatch {
     } else if (request.kind() == Kind.QUERY) {
       return new ServiceAnswer.Done(request, state);
     }
-    return use == MessageIds.Use.BY_A_COPY ? answerCopy(request, state) : null;
+    return switch (use) {
+      case NONE, BY_ANOTHER -> null;
+      case BY_A_COPY -> answerCopy(request, requireNonNull(found.instruction()), state);
+      case OVERTAKEN ->
+          new ServiceAnswer.Rejected(
+              request,
+              "OTHR",
+              "a request with a later CreDt has come for this instruction, and this one would undo it");
+      case REJECTED_BEFORE ->
+          state.cancelRequested() || state.status().isFinal()
+              ? null
+              : new ServiceAnswer.Rejected(
+                  request,
+                  "REFE",
+                  "this cancel was rejected before, and this may be a late copy; to ask again, give"
+                      + " a new BizMsgIdr, or send after_refusal");
+    };
   }
 
-  private static ServiceAnswer answerCopy(ServiceRequest request, InstructionState state) {
+  private static ServiceAnswer answerCopy(
+      ServiceRequest request, Instruction found, InstructionState state) {
     if (isRelease(request) && state.status() == InstructionStatus.SETTLED) {
       return new ServiceAnswer.Done(request, state);
     }
+    Standing standing = found.standing();
+    boolean onlyAwaitsApproval = standing != null && standing.cause() == Standing.Cause.APPROVAL;
     boolean standsAsAsked =
-        request.asks() instanceof ServiceRequest.Hold(boolean held)
-            ? state.held() == held
-            : request
-                .asks()
-                .equals(
-                    new ServiceRequest.Prioritise(Objects.requireNonNullElse(state.priority(), 0)));
+        switch (request.asks()) {
+          case ServiceRequest.Hold(boolean held) -> state.held() == held && !onlyAwaitsApproval;
+          case ServiceRequest.Prioritise change ->
+              change.priority() == Objects.requireNonNullElse(state.priority(), 0);
+          default -> false;
+        };
     return standsAsAsked || state.status().isFinal()
         ? ServiceAnswer.of(request, state)
         : new ServiceAnswer.Rejected(
@@ -223,11 +294,11 @@ final class MessageBatch {
               reference,
               held,
               revision(state == null ? null : state.holdRevision()));
-      case ServiceRequest.Prioritise(int priority) ->
+      case ServiceRequest.Prioritise change ->
           new Control.Prioritise(
               caller.client(),
               reference,
-              priority,
+              change.priority(),
               revision(state == null ? null : state.priorityRevision()));
       case ServiceRequest.Cancel _ -> new Command.Cancel(caller.client(), reference);
       case ServiceRequest.Status _, ServiceRequest.Unfit _ ->
@@ -239,21 +310,12 @@ final class MessageBatch {
     return new Revision(number == null ? 0 : number);
   }
 
-  /** Returns the results of the controls, once the ledger has the ids that are {@code unused}. */
-  private List<Result> submit(List<Control> controls, List<ServiceRequest> unused) {
-    List<Command.Request> entry = new ArrayList<>(controls);
-    entry.addAll(ids.usingUp(unused));
-    if (entry.isEmpty()) {
-      return List.of();
-    }
-    List<Result> results =
-        switch (job.<List<Result>>visit(done -> caller.submit(entry, job::isAwaited, done))
-            .join()) {
-          case Answer.Ok<List<Result>>(List<Result> all) -> all;
-          case Answer.Failed<List<Result>>(Failure failure) ->
-              throw new ApiException(Refusals.of(failure));
-        };
-    return results.subList(0, controls.size());
+  private List<Result> submit(List<Command.Request> entry) {
+    return switch (job.<List<Result>>visit(done -> caller.submit(entry, job::isAwaited, done)).join()) {
+      case Answer.Ok<List<Result>>(List<Result> all) -> all;
+      case Answer.Failed<List<Result>>(Failure failure) ->
+          throw new ApiException(Refusals.of(failure));
+    };
   }
 
   private ServiceAnswer conclude(Step step, Result result) {

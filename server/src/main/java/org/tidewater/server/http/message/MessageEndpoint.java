@@ -1,5 +1,7 @@
 package org.tidewater.server.http.message;
 
+import org.tidewater.files.instruct.RowVerdict;
+import java.util.HashSet;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -54,6 +56,7 @@ public final class MessageEndpoint {
   private final Reply reply;
   private final SideJob job;
   private final Market market;
+  private final MessageIds ids;
   private final Set<Tree> silent = EnumSet.noneOf(Tree.class);
   private int accepted;
   private int refused;
@@ -75,6 +78,7 @@ public final class MessageEndpoint {
     this.commands = commands;
     this.reply = reply;
     this.job = new SideJob(caller, reply);
+    this.ids = new MessageIds(caller.client(), request.number(Wire.AFTER_REFUSAL, 0, Long.MAX_VALUE, 0));
     this.market = new PublishedMarket(caller.rulebook());
   }
 
@@ -130,9 +134,13 @@ public final class MessageEndpoint {
       long done = 0;
       for (int from = 0, to = 0; from < rows.size(); from = to) {
         request(file.requestsBetween(done, rows.get(from).number()), out);
+        // An amendment or a copy must see what became of the message before it.
+        Set<String> references = new HashSet<>(Set.of(rows.get(from).instruction().reference()));
         do {
           done = rows.get(to++).number();
-        } while (to < rows.size() && rows.get(to).number() == done + 1);
+        } while (to < rows.size()
+            && rows.get(to).number() == done + 1
+            && references.add(rows.get(to).instruction().reference()));
         instruct(steps.carryOut(rows.subList(from, to), commands::apply), out);
       }
       request(file.requestsBetween(done, Long.MAX_VALUE), out);
@@ -146,9 +154,11 @@ public final class MessageEndpoint {
 
   /** A hold that went ahead of its instruction would use up the reference, so the file stops. */
   private void instruct(FileAnswers answers, Writer out) {
-    mayHaveActed = true;
-    if (answers.putOff() + answers.inDoubt() > 0) {
-      throw new ApiException(ErrorCode.UNKNOWN_OUTCOME, null, "an instruction has no answer yet");
+    mayHaveActed |= answers.putOff() < answers.all().size();
+    for (RowVerdict verdict : answers.all()) {
+      if (verdict instanceof RowVerdict.Refused row && row.error().retry()) {
+        throw new ApiException(row.error());
+      }
     }
     answers.advise(out, market);
     accepted += answers.accepted();
@@ -158,7 +168,7 @@ public final class MessageEndpoint {
   private void request(List<ServiceRequest> requests, Writer out) {
     for (int from = 0; from < requests.size(); ) {
       MessageBatch batch =
-          new MessageBatch(caller, job, consistency, requests.subList(from, requests.size()));
+          new MessageBatch(caller, job, ids, consistency, requests.subList(from, requests.size()));
       for (ServiceAnswer answer : batch.carryOut(silent)) {
         answer.write(out, Instant.ofEpochMilli(batch.nowMillis()), market);
         refused += answer.isRefusal() ? 1 : 0;

@@ -61,21 +61,13 @@ public final class LookUps {
     run(state -> reply.ok(consistency == Consistency.FRESH ? asSettled(state) : state));
   }
 
-  /**
-   * The cash root decides, so a booked cash leg proves that the trade has settled. The securities
-   * alone could be a cheating seller's gift, and the outcome irregular.
-   */
+  /** For one that has passed {@link Instruction#mayLackASettlement}. */
   private static InstructionState asSettled(InstructionState state) {
-    if (state.status() != InstructionStatus.OVERDUE || !state.isDecided()) {
-      return state;
-    }
-    if (requireNonNull(state.waiting()).legToCome() == Waiting.Leg.CASH) {
-      throw new ApiException(
-          ErrorCode.NOT_FRESH,
-          null,
-          "its securities leg is booked, and its cash leg is still to come" + AS_IT_STANDS);
-    }
-    return state.withStatus(InstructionStatus.SETTLED);
+    return state.status() == InstructionStatus.OVERDUE
+            && state.isDecided()
+            && requireNonNull(state.waiting()).legToCome() == Waiting.Leg.SECURITIES
+        ? state.withStatus(InstructionStatus.SETTLED)
+        : state;
   }
 
   void run(Consumer<InstructionState> next) {
@@ -158,16 +150,14 @@ public final class LookUps {
         whole -> whole.map(this::state).ifPresentOrElse(next, () -> reply.fail(UNKNOWN)));
   }
 
-  /** Its counterparty may have been told of a part that this ledger has only half of. */
   private InstructionState state(Instruction instruction) {
     if (consistency == Consistency.FRESH
-        && instruction.parts() != null
-        && instruction.isDecided()
-        && instruction.isOverdue(caller.replica().agreedMillis())) {
-      throw new ApiException(
-          ErrorCode.NOT_FRESH,
-          null,
-          "one leg of a part is booked, and its other is still to come" + AS_IT_STANDS);
+        && instruction.mayLackASettlement(caller.replica().agreedMillis())) {
+      String half =
+          instruction.parts() != null
+              ? "one leg of a part is booked, and its other is still to come"
+              : "its securities leg is booked, and its cash leg is still to come";
+      throw new ApiException(ErrorCode.NOT_FRESH, null, half + AS_IT_STANDS);
     }
     return caller.view(client, instruction, consistency);
   }
