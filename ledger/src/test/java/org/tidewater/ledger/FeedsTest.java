@@ -1,5 +1,16 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.AccountPath;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Leg;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 
@@ -163,5 +174,81 @@ class FeedsTest extends NamedDesks {
     world.purchase().shares(2_000).send();
     world.net.pass(20_000);
     return world.net.hops.stream().map(hop -> hop + " " + hop.message()).toList();
+  }
+
+  @Test
+  void aStartShutsOutAStopThatWasSentBeforeIt() {
+    watch("alpha", true, Revision.ANY);
+    Revision seen = page("alpha", 0).revision();
+    watch("alpha", true, Revision.ANY);
+
+    assertThat(watch("alpha", false, seen)).isInstanceOf(Result.Refused.class);
+    assertThat(page("alpha", 0).isOn()).isTrue();
+  }
+
+  @Test
+  void eachChangeSaysHowManyOfItsPartsWereToldBefore() {
+    for (String ledger : List.of("alpha", "beta")) {
+      net.apply(ledger, new Command.SetPartials(Subtree.WHOLE, true, Revision.ANY));
+    }
+    watch("alpha", true, Revision.ANY);
+    Handle sale = sale().shares(1_600).cents(70_001).leastPart(300).send();
+    purchase().shares(1_600).cents(70_001).leastPart(300).send();
+    net.pass(12_000);
+    talk();
+    hold(sale, true);
+    net.pass(60_000);
+
+    assertThat(sale.status()).isEqualTo(Status.PARTLY_SETTLED);
+    assertThat(
+            page("alpha", 0).changes().stream()
+                .flatMap(change ->
+                    change instanceof Change.OfInstruction(_, _, var view, int told)
+                            && view.parts() != null
+                        ? view.parts().settled().stream().skip(told)
+                        : Stream.empty()))
+        .hasSize(3)
+        .isEqualTo(sale.now().parts().settled());
+  }
+
+  /** The last that alpha was told of it. */
+  private Instruction lastOf(Handle instruction) {
+    net.restoreTwin("alpha");
+    return page("alpha", 0).changes().reversed().stream()
+        .map(change -> change instanceof Change.OfInstruction one ? one.instruction() : null)
+        .filter(view -> view != null && view.reference().equals(instruction.first.reference()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30})
+  void oneThatWaitsForItsBuyerIsToldAsItsSharesGoAndComeBack(int accounts) {
+    List<AccountPath> funds = Orders.open(net, "alpha", "fund-%d", accounts);
+    Split shares = Orders.spread(SHARE, funds, 10);
+    Orders.fund(net, "alpha", shares);
+    watch("alpha", true, Revision.ANY);
+    Handle sale = net.instruct("alpha", Orders.sale(shares, deadline, 0));
+    net.pass(5_000);
+    Leg some = new Leg(SHARE, new Amount(1));
+
+    net.submit("alpha", new Order.Move(funds.getLast(), TestNetwork.MAIN, some));
+    net.pass(1_000);
+    assertThat(lastOf(sale).status()).isEqualTo(Status.SHORT);
+    net.submit("alpha", new Order.Move(TestNetwork.MAIN, funds.getLast(), some));
+    net.pass(1_000);
+    assertThat(lastOf(sale).status()).isEqualTo(Status.PENDING);
+  }
+
+  @Test
+  void everyFillIsToldOfAMismatchHoweverManyAreAlike() {
+    watch("alpha", true, Revision.ANY);
+    List<Handle> fills =
+        IntStream.range(0, 50).mapToObj(n -> sale().held().cents(10_000 + 1_000 * n).send()).toList();
+    talkLater();
+    purchase().cents(35_500).send();
+    talkLater();
+
+    assertThat(fills).allMatch(fill -> lastOf(fill).match().nearest() != null);
   }
 }

@@ -1,5 +1,19 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.command.Approving;
+import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.Rights;
+import org.tidewater.ledger.command.CredentialName;
+import org.tidewater.ledger.command.ClientId;
+import org.tidewater.ledger.command.Grant;
+import org.tidewater.ledger.command.Allocation;
+import org.tidewater.ledger.command.Reallocation;
+import org.tidewater.ledger.command.PartRule;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Subtree;
+import org.tidewater.protocol.value.Leg;
+import java.util.function.Supplier;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -198,10 +212,7 @@ class PoolsTest extends LostSpanFixture {
     send(changed(part("a", OTHER, 30, 2), byTicket));
 
     assertRefused(changed(part("short", THIRD, 9, 2), byTicket), Refusal.TICKET_MISMATCH);
-    Command.Instruct last = changed(part("b", THIRD, 10, 2), byTicket);
-    send(
-        new Command.Instruct(
-            CLIENT, last.reference(), last.order(), null, 1, Tag.NONE, beta().lastRefusal(CLIENT)));
+    send(changed(part("b", THIRD, 10, 2), byTicket));
 
     assertThat(outcomes()).containsExactly("pool SETTLED");
   }
@@ -279,5 +290,129 @@ class PoolsTest extends LostSpanFixture {
     assertThat(named("b")).extracting(Instruction::status).isEqualTo(Status.SETTLED);
     assertThat(send(changed(parts.getLast(), order -> order.remarked(Remarks.NONE))))
         .isInstanceOf(Result.Refused.class);
+  }
+
+  @Test
+  void aRefusedPartStaysRefusedThoughTheOthersComeToFitIt() {
+    Ticket ticket = alphasTicket();
+    UnaryOperator<Order.Settle> byTicket = one -> one.named(PartyNames.NONE).withTicket(ticket);
+    Command.Instruct refused = changed(part("last", THIRD, 10, 2), byTicket);
+    send(changed(part("wrong", OTHER, 29, 2), byTicket));
+    assertRefused(refused, Refusal.TICKET_MISMATCH);
+    send(new Command.Cancel(CLIENT, new Reference("wrong")));
+    send(changed(part("right", OTHER, 30, 2), byTicket));
+
+    assertRefused(refused, Refusal.TICKET_MISMATCH);
+    send(changed(part("new", TestNetwork.MAIN, 10, 2), byTicket));
+    assertThat(outcomes()).containsExactly("wrong CANCELLED", "pool SETTLED");
+    assertThat(net.holding("beta", THIRD, SHARE).balance().units()).isZero();
+  }
+
+  @Test
+  void aPoolOfOneNeverGoesInParts() {
+    for (String ledger : List.of("alpha", "beta")) {
+      net.apply(ledger, new Command.SetPartials(Subtree.WHOLE, true, Revision.ANY));
+    }
+    long shares = 2 * net.balance("alpha", SHARE);
+    PartRule tenths = new PartRule(new Leg(SHARE, new Amount(shares / 10)), false);
+    Order.Settle sale = byName(Side.DELIVER, TestNetwork.MAIN, ID);
+    UnaryOperator<Order.Settle> large =
+        one ->
+            Reallocation.of(
+                one.remarked(one.remarks().splitting(tenths)),
+                0,
+                TestNetwork.split(SHARE, shares),
+                sale.cash());
+    send(changed(part("only", OTHER, 1, 1), large));
+    net.instruct("alpha", large.apply(sale));
+    net.pass(20_000);
+
+    assertThat(named("only").match().isMatched()).isTrue();
+    assertThat(named("only").parts()).isNull();
+  }
+
+  @Test
+  void afterAReallocationEachPartStillLeadsToItsBlockAndThoseThatStayAreListed() {
+    List<Command.Instruct> parts = List.of(part("a", OTHER, 30, 2), part("b", THIRD, 10, 2));
+    parts.forEach(this::send);
+    Order.Settle block = ((Order.Settle) named("pool").order()).remarked(Remarks.NONE);
+    Split shares =
+        new Split(
+            SHARE,
+            List.of(
+                new Allocation(OTHER, new Amount(30)),
+                new Allocation(TestNetwork.MAIN, new Amount(10))));
+    send(request("pool", Reallocation.of(block, 1, shares, block.cash())));
+    net.restoreTwin("beta");
+
+    assertThat(parts)
+        .map(this::send)
+        .extracting("instruction.reference", "created")
+        .containsOnly(tuple(POOL, false));
+    assertThat(((Order.Settle) named("pool").order()).remarks().parts().all())
+        .map(PartList.Part::reference)
+        .containsExactly("a");
+    assertRefused(new Command.Cancel(CLIENT, new Reference("b")), Refusal.PART_OF_BLOCK);
+  }
+
+  @Test
+  void theCopiesInOneEntryDecodeTheirBlockOnce() {
+    List<Command.Instruct> parts = List.of(part("a", OTHER, 30, 2), part("b", THIRD, 10, 2));
+    parts.forEach(this::send);
+    List<Result> answers = beta().applyAll(net.nowMillis, List.<Command>copyOf(parts));
+
+    List<Split> legs =
+        answers.stream()
+            .map(one -> ((Order.Settle) ((Result.Accepted) one).instruction().order()).securities())
+            .toList();
+    assertThat(legs.getFirst()).isSameAs(legs.getLast());
+  }
+
+  @Test
+  void anInstructionThatCameAloneJoinsNoPoolByBeingSentAgain() {
+    Command.Instruct pooled = part("a", OTHER, 30, 2);
+    send(changed(pooled, one -> one.remarked(Remarks.NONE)));
+
+    assertRefused(pooled, Refusal.REFERENCE_CONFLICT);
+  }
+
+  private Grant trader(String name, ClientId client, Subtree subtree, char token) {
+    Grant grant =
+        new Grant(
+            new CredentialName(name), client, Rights.TRADER, subtree, String.valueOf(token).repeat(64));
+    assertThat(send(new Access.Issue(grant))).isEqualTo(Result.DONE);
+    return grant;
+  }
+
+  @Test
+  void aDeskCannotEndAWiderClientsPoolThoughOnlyItsOwnPartHasCome() {
+    Grant desk = trader("desk", new ClientId("desk"), new Subtree(OTHER), '1');
+    send(changed(part("a", OTHER, 30, 2), one -> Reallocation.of(one, 0, one.securities(), Split.of(EURO, new Amount(300), OTHER))));
+
+    assertRefused(new Access.Signed(desk, new Command.Cancel(CLIENT, POOL)), Refusal.UNKNOWN_REFERENCE);
+    assertThat(named("pool").status()).isEqualTo(Status.PENDING);
+  }
+
+  @Test
+  void aCopyOfAPartAdoptsTheBlockThatARevokedCredentialHadAskedFor() {
+    ClientId house = new ClientId("house");
+    Grant first = trader("first", house, Subtree.WHOLE, '1');
+    Grant second = trader("second", house, Subtree.WHOLE, '2');
+    Grant checker = trader("checker", new ClientId("checker"), Subtree.WHOLE, '3');
+    send(new Approving.SetRule(FOUR_EYES, Revision.ANY));
+    Order.Settle free =
+        Reallocation.of(Pooling.orderOf(part("a", OTHER, 1, 1)), 0, TestNetwork.split(SHARE, 1), null);
+    Order.Settle delivery =
+        new Order.Settle(Side.DELIVER, free.securities(), null, deadline, Scope.NETWORK, 0, null)
+            .named(free.names())
+            .remarked(free.remarks());
+    Command.Instruct part = new Command.Instruct(house, new Reference("a"), delivery, SECRET, 1, Tag.NONE);
+    send(new Access.Signed(first, part));
+    send(new Access.Revoke(first.name()));
+    Supplier<Command> approval = () -> new Access.Signed(checker, new Approving.Decide(beta().proposals().stopping(house, POOL, net.nowMillis).id(), true));
+    assertRefused(approval.get(), Refusal.MAKER_REVOKED);
+
+    send(new Access.Signed(second, part));
+    assertThat(send(approval.get())).isEqualTo(Result.DONE);
   }
 }

@@ -1,5 +1,7 @@
 package org.tidewater.cli.files;
 
+import java.util.ArrayList;
+import java.util.function.BiFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -392,6 +394,89 @@ class IsoLinkTest {
             cancel("x").replace("Pmt>", "Payment>"), cancel("x").replace("<TxId>x</TxId>", ""))) {
       assertThatThrownBy(() -> IsoSchemas.validate(broken)).isInstanceOf(SAXException.class);
     }
+  }
+
+  @Test
+  void aReleaseThatWasMadeBeforeAHoldDoesNotLiftIt() throws Exception {
+    instruct(ALDER, sale("overtaken", 23).hold(true));
+    BiFunction<Integer, String, String> madeAt =
+        (second, change) ->
+            modify("o-" + second, "overtaken", change)
+                .replace("</AppHdr>", "<CreDt>2030-01-31T09:00:0" + second + "Z</CreDt></AppHdr>");
+
+    assertThat(send(madeAt.apply(2, HOLD), madeAt.apply(1, RELEASE)))
+        .map(Message::status)
+        .containsExactly("Cmpltd", "Rjctd OTHR");
+    assertThat(stateOf(ALDER, "overtaken").held()).isTrue();
+    List<Message> answers =
+        send(madeAt.apply(0, "<Prty><Nmrc>0250</Nmrc></Prty>"), madeAt.apply(3, RELEASE));
+    assertThat(answers).map(Message::status).containsExactly("Cmpltd", "Cmpltd");
+    assertThat(answers.getFirst().at("Prty/Nmrc")).isEqualTo("0250");
+  }
+
+  @Test
+  void aMessageThatIsInAFileTwiceIsAnsweredTwice() throws Exception {
+    String sale = instruction("twice", SHARES.code());
+
+    assertThat(send(sale, sale, cancel("twice")))
+        .map(Message::status)
+        .containsExactly("AckdAccptd", "AckdAccptd", "Canc CANI");
+    Path answer = folder.resolve("twice.xml");
+    live.fail("instruct --ledger alder --out", answer.toString(), write(sale + sale));
+    assertThat(Message.allIn(Files.readString(answer)))
+        .map(Message::status)
+        .containsExactly("Prtry RTRY");
+  }
+
+  @Test
+  void aCancelOfAnUnmatchedPurchaseDoesNotCallItMatched() throws Exception {
+    String purchase =
+        instruction("unmatched", SHARES.code())
+            .replace("DELI", "RECE")
+            .replace("CRDT", "DBIT")
+            .replace("RcvgSttlmPties", "DlvrgSttlmPties")
+            .replace("</Pmt>", "</Pmt><CmonId>unmatched</CmonId>")
+            .replace(later.toString(), SettlementDay.of(Instant.now()).toString());
+
+    assertThat(send(purchase, cancel("unmatched").replace("DELI", "RECE"), query("unmatched")))
+        .map(Message::xml)
+        .noneMatch(xml -> xml.contains("CONF") || xml.contains("counterparty agrees"));
+  }
+
+  @Test
+  void oneMessagesReferenceChangesNoOtherAndThoseThatStayKeepTheirs() throws Exception {
+    String today = SettlementDay.of(Instant.now()).toString();
+    List<String> pool = new ArrayList<>();
+    for (String fund : List.of("f1", "f2", "f3")) {
+      live.client(ALDER).open(fund).join();
+      live.client(ALDER).move(MoveRequest.of(fund, ACCOUNT, fund, SHARES, 7)).join();
+      pool.add(
+          instruction("of-" + fund, SHARES.code())
+              .replace(later.toString(), today)
+              .replace(">70.5<", fund.equals("f1") ? ">60<" : ">80<")
+              .replace("</Pmt>", "</Pmt><CmonId>gathered</CmonId>")
+              .replace(
+                  ACCOUNT + "</Id></SfkpgAcct>",
+                  fund + "</Id></SfkpgAcct><CshAcct><Prtry>f1</Prtry></CshAcct>")
+              .replace(
+                  "<TradDtls>",
+                  "<NbCounts><TtlNb><CurInstrNb>1</CurInstrNb><TtlOfLkdInstrs>2</TtlOfLkdInstrs></TtlNb></NbCounts>"
+                      + "<Lnkgs><PrcgPos><Cd>WITH</Cd></PrcgPos><Ref><PoolId>gathered</PoolId></Ref></Lnkgs><TradDtls>"));
+    }
+    send(pool.get(0), pool.get(1));
+
+    for (String command : List.of("reallocate --account f3", "amend --amount 1")) {
+      assertThat(live.fail(command + " --ledger alder of-f2")).contains("the block gathered");
+    }
+    live.succeed("reallocate --ledger alder gathered --replace f2=f3");
+    assertThat(send(pool.get(0), pool.get(1)))
+        .map(one -> one.at("AcctOwnrTxId") + " " + one.status())
+        .containsExactly("of-f1 AckdAccptd", "gathered AckdAccptd");
+    instruct(BIRCH, purchase("gathered", 14).settlementDate(today));
+    awaitSettled(ALDER, "gathered");
+    assertThat(Message.allIn(live.succeed("advice --ledger alder --confirmation gathered")))
+        .map(one -> one.atEach("AcctOwnrTxId", "SfkpgAcct/Id", "CshAcct/Prtry", "SttldAmt/Amt"))
+        .containsExactly("of-f1 f1 f1 60.00", "gathered f3 f1 80.00");
   }
 
   private static List<Message> send(String... messages) throws Exception {

@@ -101,6 +101,7 @@ class PartsLinkTest {
 
   @Test
   void theLastPartTakesWhatIsLeftOfTheSharesAndTheCash() throws Exception {
+    live.succeed("changes --start --ledger alder");
     stock("done", 50);
     live.succeed(sale("done") + " --least-part 40");
     buy("done");
@@ -112,6 +113,10 @@ class PartsLinkTest {
         "it settles", () -> stateOf(ALDER, "done").status() == InstructionStatus.SETTLED);
     assertThat(confirmations("done"))
         .containsExactly("PAIN 40 1000.00 60", "PAIN 40 1000.00 20", "PARC 20 500.01 0");
+    assertThat(Message.allIn(live.succeed("changes --iso --ledger alder")))
+        .filteredOn(one -> one.kind().startsWith("sese.025") && one.at("AcctOwnrTxId").equals("done"))
+        .map(one -> one.at("SttldQty/Qty/Unit"))
+        .containsExactly("40", "40", "20");
   }
 
   /** The zone is one where it is about noon, whenever this runs. */

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.access;
 
+import org.tidewater.ledger.command.Pooling;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Access;
@@ -71,7 +72,11 @@ public final class AccessCheck {
 
   private @Nullable Refused check(Subtree subtree, Control control) {
     Instruction target = lookUp.apply(control.client(), control.reference());
-    return target != null && subtree.covers(target.order())
+    // The messages that a pool still awaits may be for any of its client's accounts.
+    return target != null
+            && subtree.covers(target.order())
+            && (!Pooling.isIncomplete(target.order())
+                || subtree.covers(credentials.subtreeOf(control.client())))
         ? null
         : new Refused(Refusal.UNKNOWN_REFERENCE, Field.REFERENCE);
   }

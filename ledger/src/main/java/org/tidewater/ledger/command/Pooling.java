@@ -61,6 +61,11 @@ public final class Pooling {
     return order instanceof Order.Settle block && !block.remarks().parts().equals(PartList.NONE);
   }
 
+  /** Whether it stands for all that has come of a pool that lacks some parts. */
+  public static boolean isIncomplete(Order order) {
+    return poolOf(order) != null && isGathered(order);
+  }
+
   /** The first term that keeps two parts from being one block, or null. */
   public static @Nullable Field difference(Order.Settle one, Order.Settle other) {
     Order.Settle first = one.withUtcTimes();

@@ -77,7 +77,7 @@ public record References(
   private @Nullable Result answerUnderAKnownReference(Command.Instruct request) {
     InstructionRow open = table.find(request.client(), request.reference());
     if (open != null && !(request.order() instanceof Order.Settle)) {
-      return CONFLICT; // Even an abridged block costs a pass over all its names.
+      return CONFLICT;
     }
     Abridgement enough = Abridgement.toCompareWith(request.order());
     Instruction earlier =

@@ -1,5 +1,9 @@
 package org.tidewater.ledger.listing;
 
+import org.tidewater.ledger.instruction.BriefOrders;
+import org.tidewater.ledger.command.Pooling;
+import java.util.WeakHashMap;
+import java.util.Map;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
@@ -74,6 +78,7 @@ public final class InstructionViews {
   private final Days days;
   private final Naming naming;
   private final Revocations revocations;
+  private final BriefOrders orders = new BriefOrders();
 
   public InstructionViews(
       Context context,
@@ -160,7 +165,7 @@ public final class InstructionViews {
   }
 
   public Instruction of(InstructionRow row, Abridgement abridgement) {
-    Order.Settle order = row.order(abridgement);
+    Order.Settle order = orders.of(row, abridgement);
     // An abridged block's accounts are not visited.
     Wait wait =
         order.weight() < row.weight()

@@ -45,6 +45,9 @@ final class ScriptedReplica implements Replica {
   /** Committed elsewhere, and applied here only when the next call is answered. */
   final Queue<Command> missed = new ConcurrentLinkedQueue<>();
 
+  /** Logged just before the next write, so no read before that shows it. */
+  final Queue<Command> beforeNextWrite = new ConcurrentLinkedQueue<>();
+
   /** Logged just after the next write. */
   final Queue<Command> afterNextWrite = new ConcurrentLinkedQueue<>();
 
@@ -161,6 +164,9 @@ final class ScriptedReplica implements Replica {
       BooleanSupplier awaited,
       Consumer<Answer<List<Result>>> done) {
     submissions.incrementAndGet();
+    while (!beforeNextWrite.isEmpty()) {
+      missed.add(beforeNextWrite.remove());
+    }
     if (delaying || delayingOnce) {
       delayingOnce = false;
       delayed.addAll(requests);
