@@ -453,6 +453,7 @@ class IsoLinkTest {
       pool.add(
           instruction("of-" + fund, SHARES.code())
               .replace(later.toString(), today)
+              .replace("</TradDtls>", "<SttlmInstrPrcgAddtlDtls>MATCH/NAME</SttlmInstrPrcgAddtlDtls></TradDtls>")
               .replace(">70.5<", fund.equals("f1") ? ">60<" : ">80<")
               .replace("</Pmt>", "</Pmt><CmonId>gathered</CmonId>")
               .replace(

@@ -132,12 +132,24 @@ class LookUpTest extends WithClient {
   @Test
   void itsConfirmationIsNotDenied() {
     assertThat(withTheCashStillToCome("GET instructions/sale/confirmation"))
-        .contains("not_fresh", "\"retry\":true", "The trade has settled");
+        .contains("not_fresh", "\"retry\":true", "cash leg is still to come");
   }
 
   @Test
-  void itsAdviceIsMatchedAndSettled() {
+  void itsAdviceFailsAsALookUpDoes() {
     assertThat(withTheCashStillToCome("GET instructions/sale/advice"))
+        .contains("not_fresh", "cash leg is still to come");
+  }
+
+  @Test
+  void asItStandsItsAdviceIsMatchedAndSettled() {
+    ScriptedReplica replica = new ScriptedReplica(sellerWithOnlyItsSharesGone(), 0);
+    replica.stoppedAtMillis = nowMillis + 2_000;
+    EmbeddedChannel channel =
+        rig.connect(replica, head("GET instructions/sale/advice?consistency=as_it_stands", OPERATOR));
+    replica.turn();
+
+    assertThat(replies(channel))
         .contains("<Mtchd", "<SttlmSts><Prtry><PrtrySts><Id>SETT<", "cash leg is still to come")
         .doesNotContain("<Pdg", "<Flng");
   }
