@@ -177,7 +177,10 @@ final class Parts {
             journal.sections(),
             List.of(context.seals().ticketMarks(), suspense.section(), lostWork.section()),
             rebuild.sections(),
-            List.of(reception.pools().section(), parties.feeds().section(), parties.feeds().partsSection()),
+            List.of(
+                reception.pools().section(),
+                parties.feeds().section(),
+                parties.feeds().partsSection()),
             actions.sections())
         .flatMap(List::stream)
         .toList();

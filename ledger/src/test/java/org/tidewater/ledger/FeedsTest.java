@@ -1,32 +1,32 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.command.Status;
-import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.command.Split;
-import org.tidewater.ledger.command.AccountPath;
-import static org.tidewater.ledger.TestNetwork.SHARE;
-import org.tidewater.protocol.value.Amount;
-import org.tidewater.protocol.value.Leg;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
+import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Match;
+import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Split;
+import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.view.Change;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.protocol.value.Leg;
 
 /** What a client that has asked is told, in order. */
 class FeedsTest extends NamedDesks {
@@ -244,7 +244,9 @@ class FeedsTest extends NamedDesks {
   void everyFillIsToldOfAMismatchHoweverManyAreAlike() {
     watch("alpha", true, Revision.ANY);
     List<Handle> fills =
-        IntStream.range(0, 50).mapToObj(n -> sale().held().cents(10_000 + 1_000 * n).send()).toList();
+        IntStream.range(0, 50)
+            .mapToObj(n -> sale().held().cents(10_000 + 1_000 * n).send())
+            .toList();
     talkLater();
     purchase().cents(35_500).send();
     talkLater();

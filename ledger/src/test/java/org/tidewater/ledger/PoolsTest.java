@@ -1,20 +1,7 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.command.Approving;
-import org.tidewater.ledger.command.Access;
-import org.tidewater.ledger.command.Rights;
-import org.tidewater.ledger.command.CredentialName;
-import org.tidewater.ledger.command.ClientId;
-import org.tidewater.ledger.command.Grant;
-import org.tidewater.ledger.command.Allocation;
-import org.tidewater.ledger.command.Reallocation;
-import org.tidewater.ledger.command.PartRule;
-import org.tidewater.ledger.command.Revision;
-import org.tidewater.ledger.command.Subtree;
-import org.tidewater.protocol.value.Leg;
-import java.util.function.Supplier;
-import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
@@ -23,30 +10,43 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Allocation;
+import org.tidewater.ledger.command.Approving;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.CredentialName;
 import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartList;
+import org.tidewater.ledger.command.PartRule;
 import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Pooling;
+import org.tidewater.ledger.command.Reallocation;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Remarks;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Rights;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Hasher;
+import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
@@ -379,7 +379,11 @@ class PoolsTest extends LostSpanFixture {
   private Grant trader(String name, ClientId client, Subtree subtree, char token) {
     Grant grant =
         new Grant(
-            new CredentialName(name), client, Rights.TRADER, subtree, String.valueOf(token).repeat(64));
+            new CredentialName(name),
+            client,
+            Rights.TRADER,
+            subtree,
+            String.valueOf(token).repeat(64));
     assertThat(send(new Access.Issue(grant))).isEqualTo(Result.DONE);
     return grant;
   }
@@ -387,9 +391,14 @@ class PoolsTest extends LostSpanFixture {
   @Test
   void aDeskCannotEndAWiderClientsPoolThoughOnlyItsOwnPartHasCome() {
     Grant desk = trader("desk", new ClientId("desk"), new Subtree(OTHER), '1');
-    send(changed(part("a", OTHER, 30, 2), one -> Reallocation.of(one, 0, one.securities(), Split.of(EURO, new Amount(300), OTHER))));
+    send(
+        changed(
+            part("a", OTHER, 30, 2),
+            one ->
+                Reallocation.of(one, 0, one.securities(), Split.of(EURO, new Amount(300), OTHER))));
 
-    assertRefused(new Access.Signed(desk, new Command.Cancel(CLIENT, POOL)), Refusal.UNKNOWN_REFERENCE);
+    assertRefused(
+        new Access.Signed(desk, new Command.Cancel(CLIENT, POOL)), Refusal.UNKNOWN_REFERENCE);
     assertThat(named("pool").status()).isEqualTo(Status.PENDING);
   }
 
@@ -401,15 +410,22 @@ class PoolsTest extends LostSpanFixture {
     Grant checker = trader("checker", new ClientId("checker"), Subtree.WHOLE, '3');
     send(new Approving.SetRule(FOUR_EYES, Revision.ANY));
     Order.Settle free =
-        Reallocation.of(Pooling.orderOf(part("a", OTHER, 1, 1)), 0, TestNetwork.split(SHARE, 1), null);
+        Reallocation.of(
+            Pooling.orderOf(part("a", OTHER, 1, 1)), 0, TestNetwork.split(SHARE, 1), null);
     Order.Settle delivery =
         new Order.Settle(Side.DELIVER, free.securities(), null, deadline, Scope.NETWORK, 0, null)
             .named(free.names())
             .remarked(free.remarks());
-    Command.Instruct part = new Command.Instruct(house, new Reference("a"), delivery, SECRET, 1, Tag.NONE);
+    Command.Instruct part =
+        new Command.Instruct(house, new Reference("a"), delivery, SECRET, 1, Tag.NONE);
     send(new Access.Signed(first, part));
     send(new Access.Revoke(first.name()));
-    Supplier<Command> approval = () -> new Access.Signed(checker, new Approving.Decide(beta().proposals().stopping(house, POOL, net.nowMillis).id(), true));
+    Supplier<Command> approval =
+        () ->
+            new Access.Signed(
+                checker,
+                new Approving.Decide(
+                    beta().proposals().stopping(house, POOL, net.nowMillis).id(), true));
     assertRefused(approval.get(), Refusal.MAKER_REVOKED);
 
     send(new Access.Signed(second, part));

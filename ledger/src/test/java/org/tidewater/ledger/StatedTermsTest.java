@@ -1,12 +1,11 @@
 package org.tidewater.ledger;
 
-import java.util.stream.Stream;
-import org.tidewater.ledger.command.Split;
-import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
+import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,6 +19,7 @@ import org.tidewater.ledger.command.Reallocation;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
 
 /** A term that a request states is used, or the request is refused. */
@@ -48,7 +48,8 @@ class StatedTermsTest extends NamedDesks {
         Stream.of(again, Reallocation.of(again, 1, again.securities(), again.cash()))
             .map(order ->
                 net.apply(
-                    "alpha", new Command.Instruct(CLIENT, sale.first.reference(), order, net.drawSecret())))
+                    "alpha",
+                    new Command.Instruct(CLIENT, sale.first.reference(), order, net.drawSecret())))
             .toList();
 
     if (isRefused) {
@@ -96,7 +97,8 @@ class StatedTermsTest extends NamedDesks {
     assertThat(sale.status()).isEqualTo(Status.HELD);
 
     books.applyAll(
-        net.nowMillis, List.of(new Command.Provided(premises, books.checksumOf(premises), 1), cancel));
+        net.nowMillis,
+        List.of(new Command.Provided(premises, books.checksumOf(premises), 1), cancel));
     assertThat(sale.status()).isEqualTo(Status.CANCELLED);
   }
 

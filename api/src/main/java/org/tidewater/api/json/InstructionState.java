@@ -1,9 +1,9 @@
 package org.tidewater.api.json;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

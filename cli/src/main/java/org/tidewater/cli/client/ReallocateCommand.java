@@ -1,6 +1,5 @@
 package org.tidewater.cli.client;
 
-import org.tidewater.api.json.InstructionState;
 import static org.tidewater.api.json.InstructionField.CASH_ACCOUNT;
 import static org.tidewater.api.json.InstructionField.CASH_ALLOCATIONS;
 import static org.tidewater.api.json.InstructionField.SECURITIES_ACCOUNT;
@@ -20,6 +19,7 @@ import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Share;
+import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.Receipt;
 import picocli.CommandLine.Command;

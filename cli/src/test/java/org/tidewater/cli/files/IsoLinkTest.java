@@ -1,7 +1,5 @@
 package org.tidewater.cli.files;
 
-import java.util.ArrayList;
-import java.util.function.BiFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,9 +14,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -453,7 +453,9 @@ class IsoLinkTest {
       pool.add(
           instruction("of-" + fund, SHARES.code())
               .replace(later.toString(), today)
-              .replace("</TradDtls>", "<SttlmInstrPrcgAddtlDtls>MATCH/NAME</SttlmInstrPrcgAddtlDtls></TradDtls>")
+              .replace(
+                  "</TradDtls>",
+                  "<SttlmInstrPrcgAddtlDtls>MATCH/NAME</SttlmInstrPrcgAddtlDtls></TradDtls>")
               .replace(">70.5<", fund.equals("f1") ? ">60<" : ">80<")
               .replace("</Pmt>", "</Pmt><CmonId>gathered</CmonId>")
               .replace(

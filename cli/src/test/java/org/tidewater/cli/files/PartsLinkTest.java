@@ -114,7 +114,8 @@ class PartsLinkTest {
     assertThat(confirmations("done"))
         .containsExactly("PAIN 40 1000.00 60", "PAIN 40 1000.00 20", "PARC 20 500.01 0");
     assertThat(Message.allIn(live.succeed("changes --iso --ledger alder")))
-        .filteredOn(one -> one.kind().startsWith("sese.025") && one.at("AcctOwnrTxId").equals("done"))
+        .filteredOn(
+            one -> one.kind().startsWith("sese.025") && one.at("AcctOwnrTxId").equals("done"))
         .map(one -> one.at("SttldQty/Qty/Unit"))
         .containsExactly("40", "40", "20");
   }

@@ -198,7 +198,9 @@ public final class InstructionFile {
                 Normalizer.normalize(reference, Normalizer.Form.NFC),
                 new Use(draft.number(), reference, inBlock));
     // Among requests, each message is answered alone.
-    if (earlier != null && others.isEmpty() && !(inBlock && earlier.inBlock && earlier.spelling.equals(reference))) {
+    if (earlier != null
+        && others.isEmpty()
+        && !(inBlock && earlier.inBlock && earlier.spelling.equals(reference))) {
       String how =
           earlier.spelling.equals(reference) ? "" : ", with its accents composed otherwise";
       draft.refuse(Column.REFERENCE, "is the same as in row " + earlier.row + how);

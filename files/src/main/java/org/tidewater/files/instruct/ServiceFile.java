@@ -1,9 +1,10 @@
 package org.tidewater.files.instruct;
 
 import static java.util.Objects.requireNonNullElse;
+
+import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -88,7 +89,9 @@ public final class ServiceFile implements Messages.Reader {
             .orElse(null);
     checkHeader(number, kind == null ? Sese023.KIND : kind.message());
     List<ServiceRequest> asked =
-        kind == null ? List.of() : new ServiceMessage(kind, message, inHeader("BizMsgIdr"), madeMillis()).requests();
+        kind == null
+            ? List.of()
+            : new ServiceMessage(kind, message, inHeader("BizMsgIdr"), madeMillis()).requests();
     requests.put(number, asked);
     instructions += kind == null ? 1 : 0;
     items += Math.max(1, asked.size());
@@ -122,7 +125,9 @@ public final class ServiceFile implements Messages.Reader {
   /** 0 unless it is a time with an offset. The standard's header has it in UTC. */
   private long madeMillis() {
     try {
-      return OffsetDateTime.parse(requireNonNullElse(inHeader("CreDt"), "")).toInstant().toEpochMilli();
+      return OffsetDateTime.parse(requireNonNullElse(inHeader("CreDt"), ""))
+          .toInstant()
+          .toEpochMilli();
     } catch (DateTimeException | ArithmeticException _) {
       return 0;
     }

@@ -1,7 +1,6 @@
 package org.tidewater.files.instruct;
 
 import static java.util.Map.entry;
-import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
 import java.time.DateTimeException;

@@ -39,7 +39,8 @@ public final class Advices {
   /** It does not confirm again the {@code partsTold} that earlier changes had. */
   public static void write(Writer out, StatusChange change, int partsTold, Market market) {
     switch (change.kind()) {
-      case STATUS, OUTCOME -> write(out, requireNonNull(change.instruction()), partsTold, change.at(), market);
+      case STATUS, OUTCOME ->
+          write(out, requireNonNull(change.instruction()), partsTold, change.at(), market);
       case ALLEGED -> Sese028.write(out, requireNonNull(change.allegement()), market);
       case NO_LONGER_ALLEGED -> Sese029.write(out, requireNonNull(change.allegement()));
     }

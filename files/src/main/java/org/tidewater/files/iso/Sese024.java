@@ -1,16 +1,16 @@
 package org.tidewater.files.iso;
 
-import static java.util.stream.Collectors.toSet;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Consistency;
@@ -97,8 +97,8 @@ public final class Sese024 {
   }
 
   /**
-   * Answers each instruction of a file that was refused whole. One with a message that has no fault is not
-   * rejected, since another file may have brought it already.
+   * Answers each instruction of a file that was refused whole. One with a message that has no fault
+   * is not rejected, since another file may have brought it already.
    */
   public static void writeMalformed(Writer out, FileException refusal) {
     Map<String, List<Problem>> faults = new LinkedHashMap<>();
@@ -109,11 +109,13 @@ public final class Sese024 {
     }
     Set<String> alsoSound = new HashSet<>();
     Set<Long> faulty = refusal.problems().stream().map(Problem::row).collect(toSet());
-    refusal.references().forEach((row, reference) -> {
-      if (!faulty.contains(row)) {
-        alsoSound.add(reference);
-      }
-    });
+    refusal
+        .references()
+        .forEach((row, reference) -> {
+          if (!faulty.contains(row)) {
+            alsoSound.add(reference);
+          }
+        });
     String elsewhere = "not carried out, for a fault in its file: " + refusal.problems().getFirst();
     faults.forEach((reference, own) ->
         advice(

@@ -2,18 +2,11 @@ package org.tidewater.files.iso;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
-import org.tidewater.api.json.InstructionRequest.Share;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.InstructionStatus;
-import org.tidewater.api.json.Pool;
-import org.tidewater.files.Shares;
 
 /**
  * Writes the confirmation that securities have settled. A block has one for each account, and a
@@ -73,7 +66,8 @@ public final class Sese025 {
     return BlockShares.of(state, market).stream()
         .map(part ->
             new Confirmed(
-                part, Aliases.of(state.reference() + "\n" + part.instruction().securitiesAccount())))
+                part,
+                Aliases.of(state.reference() + "\n" + part.instruction().securitiesAccount())))
         .toList();
   }
 

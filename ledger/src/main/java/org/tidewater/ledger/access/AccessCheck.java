@@ -1,6 +1,5 @@
 package org.tidewater.ledger.access;
 
-import org.tidewater.ledger.command.Pooling;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Access;
@@ -14,6 +13,7 @@ import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Pooling;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result.Refused;

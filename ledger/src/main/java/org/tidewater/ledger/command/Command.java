@@ -170,7 +170,8 @@ public sealed interface Command {
 
   /**
    * A replica has judged the next {@code requests} of this entry by a read of the books. They and
-   * this are refused, with {@link Refusal#GROUNDS_CHANGED}, unless that read would give the same now.
+   * this are refused, with {@link Refusal#GROUNDS_CHANGED}, unless that read would give the same
+   * now.
    *
    * @param seen the checksum that it gave
    */

@@ -13,7 +13,8 @@ import org.tidewater.protocol.wire.ByteWriter;
 public record Premises(ClientId client, List<Reference> references, List<String> digests) {
   void write(ByteWriter out) {
     client.write(out);
-    out.writeList(references, Reference::write).writeList(digests, (one, _) -> out.writeString(one));
+    out.writeList(references, Reference::write)
+        .writeList(digests, (one, _) -> out.writeString(one));
   }
 
   static Premises read(ByteReader in) {

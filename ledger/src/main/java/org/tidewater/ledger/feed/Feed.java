@@ -1,12 +1,12 @@
 package org.tidewater.ledger.feed;
 
-import org.tidewater.ledger.command.Match;
-import org.tidewater.ledger.command.Instruction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.table.Damage;

@@ -192,7 +192,10 @@ public final class Feeds {
               ? brief
               : requireNonNull(books.lookUp(client, reference, Abridgement.NONE));
       ChangeCodec.write(
-          context.nowMillis(), new Shortfalls(book.freeBalances()).explain(whole), feed.notePartsOf(whole), scratch);
+          context.nowMillis(),
+          new Shortfalls(book.freeBalances()).explain(whole),
+          feed.notePartsOf(whole),
+          scratch);
       add(feed);
     }
   }

@@ -2,8 +2,8 @@ package org.tidewater.ledger.feed;
 
 import java.util.function.IntConsumer;
 import org.tidewater.ledger.context.Sweep;
-import org.tidewater.ledger.table.Timers;
 import org.tidewater.ledger.section.Section;
+import org.tidewater.ledger.table.Timers;
 
 /**
  * A posting or an allegement can change the view of any number of instructions, and wakes none of

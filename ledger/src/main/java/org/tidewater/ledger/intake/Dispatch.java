@@ -74,7 +74,12 @@ public record Dispatch(
       case Control control -> controls.apply(control, signer);
       case Access.Issue issue -> access.issue(issue);
       case Access.Revoke revoke -> access.revoke(revoke);
-      case Command.InEpoch _, Access.Signed _, Access.FromFile _, Approving _, Command.InOrder _, Command.Provided _ ->
+      case Command.InEpoch _,
+          Access.Signed _,
+          Access.FromFile _,
+          Approving _,
+          Command.InOrder _,
+          Command.Provided _ ->
           new Result.Refused(Refusal.FORBIDDEN, Field.NONE);
       case Command.Restrict restrict -> noting(restrict.child(), restrictions.change(restrict));
       case Command.CloseChild close -> {

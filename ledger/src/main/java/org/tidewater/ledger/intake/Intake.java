@@ -1,6 +1,5 @@
 package org.tidewater.ledger.intake;
 
-import org.tidewater.ledger.command.Pooling;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Optional;
@@ -16,6 +15,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Pooling;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.context.Context;

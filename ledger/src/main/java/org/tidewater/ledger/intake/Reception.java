@@ -1,9 +1,5 @@
 package org.tidewater.ledger.intake;
 
-import org.tidewater.ledger.table.Damage;
-import org.tidewater.protocol.wire.ByteWriter;
-import org.tidewater.ledger.command.OrderCodec;
-import org.tidewater.ledger.command.Premises;
 import static java.util.Objects.requireNonNull;
 
 import java.util.BitSet;
@@ -25,6 +21,8 @@ import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.OrderCodec;
+import org.tidewater.ledger.command.Premises;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
@@ -41,6 +39,8 @@ import org.tidewater.ledger.oversight.Proposals;
 import org.tidewater.ledger.oversight.Sender;
 import org.tidewater.ledger.pool.Pools;
 import org.tidewater.ledger.rulebook.InstrumentList;
+import org.tidewater.ledger.table.Damage;
+import org.tidewater.protocol.wire.ByteWriter;
 
 /** Takes clients' requests, and lets each through if its sender, its turn and four eyes allow. */
 public final class Reception implements Clerk {

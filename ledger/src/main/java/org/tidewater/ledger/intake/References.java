@@ -1,6 +1,5 @@
 package org.tidewater.ledger.intake;
 
-import org.tidewater.ledger.partial.Partials;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
@@ -17,6 +16,7 @@ import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.InstructionTable;
 import org.tidewater.ledger.listing.InstructionViews;
+import org.tidewater.ledger.partial.Partials;
 
 /** What each reference stands for already, and so what a request under it is told. */
 public record References(

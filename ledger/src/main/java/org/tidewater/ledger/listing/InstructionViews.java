@@ -1,9 +1,5 @@
 package org.tidewater.ledger.listing;
 
-import org.tidewater.ledger.instruction.BriefOrders;
-import org.tidewater.ledger.command.Pooling;
-import java.util.WeakHashMap;
-import java.util.Map;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
@@ -24,6 +20,7 @@ import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.instruction.BriefOrders;
 import org.tidewater.ledger.instruction.HoldState;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.Phase;

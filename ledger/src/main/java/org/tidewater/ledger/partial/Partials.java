@@ -169,10 +169,7 @@ public final class Partials {
   }
 
   private boolean maySplit(InstructionRow row) {
-    if (row.kind() != Kind.TRADE
-        || predatesParts(row)
-        || !isOn(row, OUT)
-        || !isOn(row, IN)) {
+    if (row.kind() != Kind.TRADE || predatesParts(row) || !isOn(row, OUT) || !isOn(row, IN)) {
       return false;
     }
     Order.Settle order = row.order();

@@ -1,10 +1,10 @@
 package org.tidewater.ledger.pool;
 
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -186,7 +186,8 @@ public final class Pools {
     Instruction known = clerk.lookUpBriefly(part.client(), part.reference());
     if (known == null) { // 0.6.0 dropped a block's list of parts as it changed its shares.
       Instruction block =
-          block(part.client(), requireNonNull(Pooling.poolOf(part.order())).id(), Abridgement.BRIEF);
+          block(
+              part.client(), requireNonNull(Pooling.poolOf(part.order())).id(), Abridgement.BRIEF);
       known = block == null || Pooling.isGathered(block.order()) ? null : block;
     }
     return known == null

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.trade;
 
-import org.tidewater.ledger.feed.Recheck;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -31,6 +30,7 @@ import org.tidewater.ledger.context.Sweeps;
 import org.tidewater.ledger.corporate.CorporateActions;
 import org.tidewater.ledger.corporate.OwnInstructions;
 import org.tidewater.ledger.feed.Feeds;
+import org.tidewater.ledger.feed.Recheck;
 import org.tidewater.ledger.funding.InstructionClaimants;
 import org.tidewater.ledger.funding.Readiness;
 import org.tidewater.ledger.gazette.Publisher;
@@ -194,8 +194,7 @@ public final class Parties {
     rescaling =
         new Rescaling(
             context, book, table, timers, dues, allocator, naming.matching(), driver, byScale);
-    views =
-        new InstructionViews(context, book, parents, days, naming, revocations);
+    views = new InstructionViews(context, book, parents, days, naming, revocations);
     openWork = new OpenWorkLister(book, table, views, naming, revocations);
 
     // From its arrival to its outcome.
@@ -303,7 +302,8 @@ public final class Parties {
         new Amendments(table, days, naming, revocations, arrivals, departures, driver, refusals);
     Reallocations reallocations = new Reallocations(table, changes, partials.policies());
     References references =
-        new References(context, archive, table, views, refusals, amendments, reallocations, partials);
+        new References(
+            context, archive, table, views, refusals, amendments, reallocations, partials);
     Vetting vetting =
         new Vetting(
             context, book, archive, credentials, table, footprint, parents, pacer, days, naming);
@@ -590,7 +590,9 @@ public final class Parties {
         Math.min(
             Math.min(timers.nextMillis(), naming.matching().nextTimerMillis()),
             Math.min(gate.nextTimerMillis(), sweeps.nextTimerMillis())),
-        Math.min(Math.min(allocator.nextTimerMillis(), readiness.nextTimerMillis()), recheck.nextTimerMillis()));
+        Math.min(
+            Math.min(allocator.nextTimerMillis(), readiness.nextTimerMillis()),
+            recheck.nextTimerMillis()));
   }
 
   public List<Section> sections() {

@@ -1,6 +1,5 @@
 package org.tidewater.server.translate;
 
-import org.tidewater.ledger.command.Pooling;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
@@ -32,6 +31,7 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartList;
 import org.tidewater.ledger.command.PartRule;
+import org.tidewater.ledger.command.Pooling;
 import org.tidewater.ledger.command.Remarks;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;

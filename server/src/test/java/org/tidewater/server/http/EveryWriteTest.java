@@ -22,7 +22,8 @@ import org.tidewater.api.json.Json;
  */
 class EveryWriteTest extends WithClient {
   private static final String LEDGER = "/v1/ledgers/{ledger}/";
-  private static final String DEADLINE = Instant.now().plusSeconds(86_400).toString().substring(0, 19) + "Z";
+  private static final String DEADLINE =
+      Instant.now().plusSeconds(86_400).toString().substring(0, 19) + "Z";
   private static final String OPEN_C = "accounts {'account':'c'}";
   private static final String FUND = "issues " + supply("fund", "a");
   private static final String RECEIPT =
@@ -63,7 +64,8 @@ class EveryWriteTest extends WithClient {
    */
   record Row(String write, boolean isRefused, List<String> before, List<String> then) {
     String endpoint() {
-      return write.split("[ ?]", -1)[0].replaceAll("^instructions/\\w+/", "instructions/{reference}/");
+      return write.split("[ ?]", -1)[0].replaceAll(
+          "^instructions/\\w+/", "instructions/{reference}/");
     }
 
     Row after(String... requests) {
@@ -84,7 +86,9 @@ class EveryWriteTest extends WithClient {
     String release = "instructions/in/release?hold_revision=";
     String priority = "instructions/in/priority?priority_revision=";
     String child = " {'child':'child'}";
-    String desk = "credentials {'name':'desk-2','role':'reader','token_sha256':'%s'}".formatted("1".repeat(64));
+    String desk =
+        "credentials {'name':'desk-2','role':'reader','token_sha256':'%s'}"
+            .formatted("1".repeat(64));
     String revoke = "credentials/revoke {'name':'desk-2'}";
     return Stream.of(
         refused("instructions " + RECEIPT, OPEN_C),
@@ -145,7 +149,8 @@ class EveryWriteTest extends WithClient {
   @MethodSource("rows")
   void aLateCopyChangesNothing(Row row) throws Exception {
     client
-        .instruct(InstructionRequest.receive("in", Instant.parse(DEADLINE)).leg(SHARES, 1, "a").build())
+        .instruct(
+            InstructionRequest.receive("in", Instant.parse(DEADLINE)).leg(SHARES, 1, "a").build())
         .join();
     for (String request : row.before()) {
       assertThat(isRefused(request)).as(request).isFalse();
@@ -166,7 +171,11 @@ class EveryWriteTest extends WithClient {
   private boolean isRefused(String request) throws Exception {
     String[] words = (request + " ").split(" ", 2);
     HttpResponse<String> reply =
-        rig.send(OPERATOR, "POST", words[0], words[1].strip().replace('\'', '"') + (words[0].equals("files") ? "\n" : ""));
+        rig.send(
+            OPERATOR,
+            "POST",
+            words[0],
+            words[1].strip().replace('\'', '"') + (words[0].equals("files") ? "\n" : ""));
     assertThat(reply.statusCode()).as(reply.body()).isLessThan(500);
     assertThat(reply.body()).doesNotContain("malformed_request");
     return reply.statusCode() >= 300 || reply.body().matches("(?s).*(\"error\"|<Rjctd|<Dnd).*");

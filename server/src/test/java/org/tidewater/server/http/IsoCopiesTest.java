@@ -9,18 +9,18 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.TreeMap;
-import org.tidewater.api.json.InstructionField;
-import org.tidewater.api.json.SupplyRequest;
-import org.tidewater.ledger.command.Approving;
-import org.tidewater.ledger.command.ApprovalRule;
-import org.tidewater.ledger.command.Revision;
 import org.junit.jupiter.api.Test;
 import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionStatus;
+import org.tidewater.api.json.SupplyRequest;
+import org.tidewater.ledger.command.ApprovalRule;
+import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.server.translate.Orders;
 
@@ -46,7 +46,11 @@ class IsoCopiesTest extends WithClient {
 
     assertThat(send(cancel)).contains("<Rjctd", "REFE");
     assertThat(
-            client.files().sendMessages(bodyOf(cancel).getBytes(UTF_8), Consistency.FRESH).join().text())
+            client
+                .files()
+                .sendMessages(bodyOf(cancel).getBytes(UTF_8), Consistency.FRESH)
+                .join()
+                .text())
         .contains("<Canc");
     assertThat(send(cancel)).contains("<Canc");
   }
@@ -56,7 +60,10 @@ class IsoCopiesTest extends WithClient {
     ScriptedReplica replica = rig.replicas.getFirst();
     replica.beforeNextWrite.add(
         new Command.Instruct(
-            new ClientId("operator"), new Reference("in"), Orders.settle(receipt), new Secret(1, 2, 3, 4)));
+            new ClientId("operator"),
+            new Reference("in"),
+            Orders.settle(receipt),
+            new Secret(1, 2, 3, 4)));
 
     assertThat(send(IsoRequests.cancel("in", "b"))).contains("<Rjctd", "SAFE");
     assertThat(client.lookUp("in").join().status()).isEqualTo(InstructionStatus.PENDING);
@@ -82,7 +89,12 @@ class IsoCopiesTest extends WithClient {
     assertThat(send(hold)).contains("<Rjctd", "SAFE");
     client
         .instruct(
-            client.lookUp("in").join().instruction().reallocated().with(InstructionField.SECURITIES_ACCOUNT, "b"))
+            client
+                .lookUp("in")
+                .join()
+                .instruction()
+                .reallocated()
+                .with(InstructionField.SECURITIES_ACCOUNT, "b"))
         .join();
 
     assertThat(client.lookUp("in").join().held()).isTrue();
@@ -96,6 +108,7 @@ class IsoCopiesTest extends WithClient {
     String later = IsoRequests.receipt("new", LocalDate.now(ZoneOffset.UTC).plusDays(2).toString());
 
     assertThat(send(later)).contains("\"draining\"");
-    assertThat(send(IsoRequests.cancel("in", "a") + bodyOf(later))).contains("unknown_outcome", "draining");
+    assertThat(send(IsoRequests.cancel("in", "a") + bodyOf(later)))
+        .contains("unknown_outcome", "draining");
   }
 }

@@ -146,7 +146,8 @@ class LookUpTest extends WithClient {
     ScriptedReplica replica = new ScriptedReplica(sellerWithOnlyItsSharesGone(), 0);
     replica.stoppedAtMillis = nowMillis + 2_000;
     EmbeddedChannel channel =
-        rig.connect(replica, head("GET instructions/sale/advice?consistency=as_it_stands", OPERATOR));
+        rig.connect(
+            replica, head("GET instructions/sale/advice?consistency=as_it_stands", OPERATOR));
     replica.turn();
 
     assertThat(replies(channel))

@@ -1,9 +1,5 @@
 package org.tidewater.server.http.message;
 
-import org.tidewater.ledger.command.Standing;
-import org.tidewater.ledger.command.Refusal;
-import org.tidewater.ledger.command.Premises;
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -14,6 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Consistency;
@@ -27,9 +24,12 @@ import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Premises;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Standing;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.LookUp;
 import org.tidewater.replica.answer.Answer;
@@ -67,7 +67,12 @@ final class MessageBatch {
   private volatile long nowMillis;
 
   /** Takes the first of {@code left}, up to one that must see what another of them has done. */
-  MessageBatch(Caller caller, SideJob job, MessageIds ids, Consistency ofQueries, List<ServiceRequest> left) {
+  MessageBatch(
+      Caller caller,
+      SideJob job,
+      MessageIds ids,
+      Consistency ofQueries,
+      List<ServiceRequest> left) {
     this.caller = caller;
     this.job = job;
     this.ids = ids;
@@ -107,8 +112,8 @@ final class MessageBatch {
       answers =
           control(
               premises,
-              job.read(
-                  books -> new Reading(lookUp(books), books.checksumOf(premises), books.grounds())));
+              job.read(books ->
+                  new Reading(lookUp(books), books.checksumOf(premises), books.grounds())));
     }
     return answers;
   }
@@ -125,7 +130,8 @@ final class MessageBatch {
                 .map(Found::request)
                 .toList()));
     entry.addAll(ids.stamping(requestsOf(steps, step -> step.control() != null)));
-    entry.addAll(ids.turningAway(requestsOf(steps, step -> step.control() == null), read.grounds()));
+    entry.addAll(
+        ids.turningAway(requestsOf(steps, step -> step.control() == null), read.grounds()));
     Iterator<Result> results = Collections.emptyIterator();
     if (!entry.isEmpty()) {
       entry.addFirst(new Command.Provided(premises, read.seen(), entry.size()));
@@ -218,7 +224,8 @@ final class MessageBatch {
   }
 
   /** Null if it is for the ledger to judge. It is told of a control that finds nothing, too. */
-  private static @Nullable ServiceAnswer answerAtOnce(Found found, @Nullable InstructionState state) {
+  private static @Nullable ServiceAnswer answerAtOnce(
+      Found found, @Nullable InstructionState state) {
     ServiceRequest request = found.request();
     MessageIds.Use use = found.use();
     if (request.asks() instanceof ServiceRequest.Unfit unfit) {
@@ -311,7 +318,8 @@ final class MessageBatch {
   }
 
   private List<Result> submit(List<Command.Request> entry) {
-    return switch (job.<List<Result>>visit(done -> caller.submit(entry, job::isAwaited, done)).join()) {
+    return switch (job.<List<Result>>visit(done -> caller.submit(entry, job::isAwaited, done))
+        .join()) {
       case Answer.Ok<List<Result>>(List<Result> all) -> all;
       case Answer.Failed<List<Result>>(Failure failure) ->
           throw new ApiException(Refusals.of(failure));

@@ -1,7 +1,5 @@
 package org.tidewater.server.http.message;
 
-import org.tidewater.files.instruct.RowVerdict;
-import java.util.HashSet;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -9,6 +7,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -26,6 +25,7 @@ import org.tidewater.files.instruct.Declared;
 import org.tidewater.files.instruct.FileAnswers;
 import org.tidewater.files.instruct.InstructionFile;
 import org.tidewater.files.instruct.InstructionRow;
+import org.tidewater.files.instruct.RowVerdict;
 import org.tidewater.files.instruct.ServiceFile;
 import org.tidewater.files.iso.Market;
 import org.tidewater.files.iso.ServiceAnswer;
@@ -78,7 +78,8 @@ public final class MessageEndpoint {
     this.commands = commands;
     this.reply = reply;
     this.job = new SideJob(caller, reply);
-    this.ids = new MessageIds(caller.client(), request.number(Wire.AFTER_REFUSAL, 0, Long.MAX_VALUE, 0));
+    this.ids =
+        new MessageIds(caller.client(), request.number(Wire.AFTER_REFUSAL, 0, Long.MAX_VALUE, 0));
     this.market = new PublishedMarket(caller.rulebook());
   }
 

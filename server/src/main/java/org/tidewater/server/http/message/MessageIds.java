@@ -1,9 +1,9 @@
 package org.tidewater.server.http.message;
 
-import static java.util.stream.Collectors.joining;
-import java.text.Normalizer;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
+import java.text.Normalizer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
