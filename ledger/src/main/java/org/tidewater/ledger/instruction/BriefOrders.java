@@ -12,6 +12,7 @@ import org.tidewater.ledger.command.Pooling;
  */
 public final class BriefOrders {
   /** By the very array that a row stores, which no change to its order outlives. */
+  @SuppressWarnings("UndefinedEquals")
   private final Map<byte[], Order.Settle> known = new WeakHashMap<>();
 
   public Order.Settle of(InstructionRow row, Abridgement abridgement) {
