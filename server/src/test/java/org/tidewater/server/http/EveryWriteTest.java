@@ -1,5 +1,6 @@
 package org.tidewater.server.http;
 
+import java.time.temporal.ChronoUnit;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.server.http.ApiRig.OPERATOR;
@@ -22,8 +23,7 @@ import org.tidewater.api.json.Json;
  */
 class EveryWriteTest extends WithClient {
   private static final String LEDGER = "/v1/ledgers/{ledger}/";
-  private static final String DEADLINE =
-      Instant.now().plusSeconds(86_400).toString().substring(0, 19) + "Z";
+  private static final String DEADLINE = "{deadline}";
   private static final String OPEN_C = "accounts {'account':'c'}";
   private static final String FUND = "issues " + supply("fund", "a");
   private static final String RECEIPT =
@@ -56,6 +56,8 @@ class EveryWriteTest extends WithClient {
           "hand-over upgrade/switch upgrade/cancel limits/prepare vouch clocks/vouch",
           "It is a step of a recovery, which no test here covers",
           "excuse loss/accept loss/funds rebuild suspense/allocate suspense/decide");
+
+  private final Instant deadline = Instant.now().plusSeconds(86_400).truncatedTo(ChronoUnit.SECONDS);
 
   /**
    * Each request is a path, and then any body.
@@ -150,7 +152,7 @@ class EveryWriteTest extends WithClient {
   void aLateCopyChangesNothing(Row row) throws Exception {
     client
         .instruct(
-            InstructionRequest.receive("in", Instant.parse(DEADLINE)).leg(SHARES, 1, "a").build())
+            InstructionRequest.receive("in", deadline).leg(SHARES, 1, "a").build())
         .join();
     for (String request : row.before()) {
       assertThat(isRefused(request)).as(request).isFalse();
@@ -175,7 +177,7 @@ class EveryWriteTest extends WithClient {
             OPERATOR,
             "POST",
             words[0],
-            words[1].strip().replace('\'', '"') + (words[0].equals("files") ? "\n" : ""));
+            words[1].strip().replace(DEADLINE, deadline.toString()).replace('\'', '"') + (words[0].equals("files") ? "\n" : ""));
     assertThat(reply.statusCode()).as(reply.body()).isLessThan(500);
     assertThat(reply.body()).doesNotContain("malformed_request");
     return reply.statusCode() >= 300 || reply.body().matches("(?s).*(\"error\"|<Rjctd|<Dnd).*");
