@@ -36,6 +36,7 @@ import org.tidewater.ledger.context.Closures;
 import org.tidewater.ledger.context.Levels;
 import org.tidewater.ledger.context.TotalsRule;
 import org.tidewater.ledger.corporate.ActionReader;
+import org.tidewater.ledger.corporate.MarketClaims;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.liquidity.PausePolicies;
@@ -246,6 +247,11 @@ public final class Ledger implements StateMachine {
   }
 
   @Override
+  public boolean mayHaveForgottenLostWork() {
+    return loss().epoch() != 0 && parts.archive.mayHaveForgotten(loss().untilMillis());
+  }
+
+  @Override
   public Rebuild rebuild() {
     return parts.rebuild;
   }
@@ -354,6 +360,11 @@ public final class Ledger implements StateMachine {
   @Override
   public ActionReader corporateActions() {
     return parts.actions.reader();
+  }
+
+  @Override
+  public MarketClaims marketClaims() {
+    return parts.actions.claims();
   }
 
   private BalanceSheet.Positions positions(ToLongFunction<LedgerName> sentToChild) {

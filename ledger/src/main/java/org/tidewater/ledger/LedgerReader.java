@@ -29,6 +29,7 @@ import org.tidewater.ledger.context.Closures;
 import org.tidewater.ledger.context.Levels;
 import org.tidewater.ledger.context.TotalsRule;
 import org.tidewater.ledger.corporate.ActionReader;
+import org.tidewater.ledger.corporate.MarketClaims;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.liquidity.PausePolicies;
@@ -146,6 +147,9 @@ public interface LedgerReader {
 
   OldInstructions oldInstructions();
 
+  /** Whether some instructions that the latest loss ended may be kept no longer. */
+  boolean mayHaveForgottenLostWork();
+
   Rebuild rebuild();
 
   Closures closures();
@@ -211,6 +215,8 @@ public interface LedgerReader {
   PausePolicies pausePolicies();
 
   ActionReader corporateActions();
+
+  MarketClaims marketClaims();
 
   Pauses.WhenAllShort pausesWhenAllShort(@Nullable AccountPath account);
 

@@ -7,7 +7,9 @@ import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
@@ -57,8 +59,87 @@ class RebuildReallocationTest extends RebuildFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void booksThatHadOnlyTheFirstSayThatTheReallocationIsLost(boolean isByName) {
+  void theFirstVersionTakesNothing(boolean isByName) {
+    tradeAndLose(isByName, false);
+
+    assertThat(claim("alpha", first)).isEqualTo(refused(Refusal.REALLOCATED_SINCE));
+
+    assertThatOnlyTheLastAccountsAreBooked();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void booksThatHadOnlyTheFirstWaitForTheLast(boolean isByName) {
     tradeAndLose(isByName, true);
+
+    assertThat(net.ledgers.get("alpha").oldInstructions().unclaimed()).isEqualTo(1);
+    assertThat(claim("alpha", first)).isEqualTo(refused(Refusal.REALLOCATED_SINCE));
+
+    assertThatOnlyTheLastAccountsAreBooked();
+  }
+
+  /** Its via would otherwise differ from its lock's, and show the custodian a reallocation. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCustodianThatIsRebuiltInBetweenIsGivenTheLocksOwnCode(boolean isByName) {
+    trade(isByName, true);
+    rebuild("cust1");
+    rebuild("alpha");
+    goOn("alpha");
+
+    assertThatOnlyTheLastAccountsAreBooked();
+  }
+
+  private void assertThatOnlyTheLastAccountsAreBooked() {
+    assertSettled(claim("alpha", second));
+    net.restoreTwin("alpha");
+    assertThat(net.holding("alpha", MAIN, SHARE).balance().units()).isEqualTo(60);
+    assertThat(net.holding("alpha", MAIN, EURO).balance().units()).isEqualTo(400);
+    assertThat(net.holding("alpha", EMPTY, EURO).balance().units()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoThoseWhoseCustodianWasLostWithThem(boolean isByName) {
+    trade(isByName, true);
+    rebuildTogether(List.of("alpha", "cust1"));
+    goOn("alpha");
+
+    assertThatOnlyTheLastAccountsAreBooked();
+  }
+
+  /** It has made no lock, so no parent has a code of its. */
+  @Test
+  void soDoThoseThatHadOnlyTheFirstVersionOfAReceipt() {
+    Order.Settle receipt =
+        new Order.Settle(
+            Side.RECEIVE,
+            null,
+            Split.of(EURO, new Amount(50), EMPTY),
+            net.in(60_000),
+            Scope.NETWORK,
+            0,
+            null);
+    first = new Command.Instruct(CLIENT, new Reference("receipt"), receipt, net.drawSecret());
+    second = first.with(Reallocation.of(receipt, 1, null, split(EURO, 50)));
+    Handle receiver = net.new Handle("alpha", net.apply("alpha", first));
+    backUp();
+    net.apply("alpha", second);
+    net.buy("beta", receiver);
+    net.run();
+    rebuild("alpha");
+
+    assertSettled(claim("alpha", second));
+    assertThat(net.holding("alpha", MAIN, EURO).balance().units()).isEqualTo(50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ifTheFirstHasTakenTheLegsThereTheLastIsToldSo(boolean isByName) {
+    trade(isByName, true);
+    rebuildTogether(List.of("alpha", "cust1"));
+    goOn("alpha");
+    assertSettled(claim("alpha", first));
 
     assertThat(claim("alpha", second)).isEqualTo(refused(Refusal.REALLOCATION_LOST));
 
@@ -72,6 +153,12 @@ class RebuildReallocationTest extends RebuildFixture {
   }
 
   private void tradeAndLose(boolean isByName, boolean firstIsInTheBackup) {
+    trade(isByName, firstIsInTheBackup);
+    rebuild("alpha");
+    goOn("alpha");
+  }
+
+  private void trade(boolean isByName, boolean firstIsInTheBackup) {
     Order.Settle sale =
         new Order.Settle(
                 Side.DELIVER,
@@ -103,8 +190,6 @@ class RebuildReallocationTest extends RebuildFixture {
     net.apply("alpha", second);
     net.pass(8_000);
     assertThat(seller.status()).isEqualTo(Status.SETTLED);
-    rebuild("alpha");
-    goOn("alpha");
   }
 
   private static PartyNames naming(String other) {

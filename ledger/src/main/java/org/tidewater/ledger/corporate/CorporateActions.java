@@ -10,12 +10,15 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.book.Account;
 import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.config.Role;
@@ -78,6 +81,7 @@ public final class CorporateActions implements RecordDates {
   public CorporateActions(
       Context context,
       Book book,
+      Archive archive,
       Links links,
       Supplier<List<Link>> children,
       Rebuild rebuild,
@@ -98,7 +102,7 @@ public final class CorporateActions implements RecordDates {
     collector = new Collector(context, book, rebuild, notices, till, sales, instructions);
     fundPayments =
         new FundPayments(context, book, rebuild, register, notices, till, collector, sales);
-    claims = new MarketClaims(context, register, instructions);
+    claims = new MarketClaims(context, archive, register);
     corrections = new Corrections(book, register, payout, certainty);
     reader =
         new ActionReader(context, book, register, notices, depository, payout, till, certainty);
@@ -107,6 +111,10 @@ public final class CorporateActions implements RecordDates {
 
   public ActionReader reader() {
     return reader;
+  }
+
+  public MarketClaims claims() {
+    return claims;
   }
 
   /** The answer to a request that would change nothing, or null. */
@@ -167,8 +175,12 @@ public final class CorporateActions implements RecordDates {
 
   private void take(Message.Notice notice, boolean tells) {
     till.open();
+    Distribution known = register.find(notice.terms().id());
     Distribution one = notices.take(notice, tells);
     if (one != null) {
+      if (!one.equals(known)) {
+        claims.heard(one);
+      }
       if (context.config().role().isRoot()) {
         depository.took(one);
       }
@@ -303,7 +315,6 @@ public final class CorporateActions implements RecordDates {
     for (Distribution one : its) {
       boolean isAfter = register.isAfterRecord(one, cause);
       register.change(one, () -> one.positions().posted(account, amount, balance, isAfter));
-      claims.posted(one, account, amount, cause, isAfter);
     }
   }
 
@@ -321,6 +332,21 @@ public final class CorporateActions implements RecordDates {
   @Override
   public boolean hasAny() {
     return register.followsAny();
+  }
+
+  @Override
+  public boolean follows(Asset security) {
+    return register.on(security) != null;
+  }
+
+  @Override
+  public boolean isInClaimPeriod(Asset security) {
+    return claims.isInClaimPeriod(security);
+  }
+
+  @Override
+  public void finished(ClientId client, Instruction trade) {
+    claims.finished(client, trade);
   }
 
   @Override
@@ -386,10 +412,11 @@ public final class CorporateActions implements RecordDates {
   }
 
   public long nextTimerMillis() {
-    return nextMillis;
+    return Math.min(nextMillis, claims.nextTimerMillis());
   }
 
   public void runTimers() {
+    claims.runTimers();
     if (nextMillis <= context.nowMillis()) {
       review();
     }
@@ -488,7 +515,7 @@ public final class CorporateActions implements RecordDates {
   }
 
   public long heapBytes() {
-    return register.heapBytes() + notices.heapBytes();
+    return register.heapBytes() + notices.heapBytes() + claims.heapBytes();
   }
 
   /** They follow the book and the suspense. */
@@ -499,7 +526,8 @@ public final class CorporateActions implements RecordDates {
             () -> Frozen.inOrder(register.freeze(), Frozen.copyOf(this::write)),
             this::restore),
         watch.section(),
-        retention.section());
+        retention.section(),
+        claims.section());
   }
 
   private void write(ByteWriter out) {
@@ -514,6 +542,7 @@ public final class CorporateActions implements RecordDates {
 
   private void restore(ByteReader in) {
     register.restore(in);
+    claims.restored();
     nextMillis = in.readLong();
     syncFromMillis = in.readLong();
     held.set(in.readLong());

@@ -8,6 +8,7 @@ import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.calendar.HeardDates;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.RecordDates;
 import org.tidewater.ledger.context.Sweeps;
 import org.tidewater.ledger.instruction.Driver;
 import org.tidewater.ledger.instruction.Dues;
@@ -21,6 +22,7 @@ import org.tidewater.ledger.naming.Naming;
 import org.tidewater.ledger.oversight.Oversight;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.value.Direction;
+import org.tidewater.protocol.value.Kind;
 
 /** Records a party's outcome, and then frees its row. */
 public record Departures(
@@ -76,6 +78,13 @@ public record Departures(
             row.has(Direction.IN) ? row.stake(Direction.IN, book) : null);
     if (row.scope().isInternal()) {
       row.noteEvent(event);
+    }
+    RecordDates dates = context.recordDates();
+    if (row.isInParts()
+        || (dates.hasAny()
+            && row.kind() == Kind.TRADE
+            && dates.follows(row.asset(row.securities())))) {
+      dates.finished(row.client(), ending.asOutcome(event, context.nowMillis()));
     }
   }
 

@@ -168,6 +168,8 @@ final class ShortTrades {
     dice.shuffled(sides().filter(side -> trail.epochOf(side.ledger()) != 0).toList())
         .forEach(this::claim);
     operators.attendTo(trail::isAnswered);
+    // A claim is answered with its first part, and each later one may need a ruling too.
+    operators.finish();
     operators.demandEmptySuspense(_ -> false);
     operators.demandNothingHeld();
     operators.clearAlarms();
@@ -381,7 +383,7 @@ final class ShortTrades {
   private void claim(Paper side) {
     trail.write(
         side.ledger(),
-        new Command.Claim(side.request()),
+        new Command.Claim(side.request(), /* isCertain= */ true),
         result -> {
           if (result instanceof Result.Accepted(_, boolean isNew)) {
             if (isNew) {

@@ -159,6 +159,6 @@ public final class LookUps {
               : "its securities leg is booked, and its cash leg is still to come";
       throw new ApiException(ErrorCode.NOT_FRESH, null, half + AS_IT_STANDS);
     }
-    return caller.view(client, instruction, consistency);
+    return caller.lookUp(client, instruction, consistency);
   }
 }
