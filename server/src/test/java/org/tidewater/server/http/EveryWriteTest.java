@@ -1,6 +1,5 @@
 package org.tidewater.server.http;
 
-import java.time.temporal.ChronoUnit;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.server.http.ApiRig.OPERATOR;
@@ -8,6 +7,7 @@ import static org.tidewater.server.http.ApiRig.OPERATOR;
 import java.io.InputStream;
 import java.net.http.HttpResponse;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -57,7 +57,8 @@ class EveryWriteTest extends WithClient {
           "It is a step of a recovery, which no test here covers",
           "excuse loss/accept loss/funds rebuild suspense/allocate suspense/decide");
 
-  private final Instant deadline = Instant.now().plusSeconds(86_400).truncatedTo(ChronoUnit.SECONDS);
+  private final Instant deadline =
+      Instant.now().plusSeconds(86_400).truncatedTo(ChronoUnit.SECONDS);
 
   /**
    * Each request is a path, and then any body.
@@ -150,10 +151,7 @@ class EveryWriteTest extends WithClient {
   @ParameterizedTest
   @MethodSource("rows")
   void aLateCopyChangesNothing(Row row) throws Exception {
-    client
-        .instruct(
-            InstructionRequest.receive("in", deadline).leg(SHARES, 1, "a").build())
-        .join();
+    client.instruct(InstructionRequest.receive("in", deadline).leg(SHARES, 1, "a").build()).join();
     for (String request : row.before()) {
       assertThat(isRefused(request)).as(request).isFalse();
     }
@@ -177,7 +175,8 @@ class EveryWriteTest extends WithClient {
             OPERATOR,
             "POST",
             words[0],
-            words[1].strip().replace(DEADLINE, deadline.toString()).replace('\'', '"') + (words[0].equals("files") ? "\n" : ""));
+            words[1].strip().replace(DEADLINE, deadline.toString()).replace('\'', '"')
+                + (words[0].equals("files") ? "\n" : ""));
     assertThat(reply.statusCode()).as(reply.body()).isLessThan(500);
     assertThat(reply.body()).doesNotContain("malformed_request");
     return reply.statusCode() >= 300 || reply.body().matches("(?s).*(\"error\"|<Rjctd|<Dnd).*");
