@@ -24,6 +24,7 @@ import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Rebuilding;
 import org.tidewater.ledger.command.Refusal;
@@ -354,6 +355,7 @@ class LostInstructionsTest extends LostSpanFixture {
           .isEqualTo(refused(Refusal.UNKNOWN_PROPOSAL));
     }
     assertThat(List.of(statusOf(move), statusOf(payment))).containsOnly(Status.LOST);
+    assertThat(send(move)).isEqualTo(new Result.Refused(Refusal.APPROVAL_LOST, Field.REFERENCE));
     assertThat(lostList()).containsExactlyInAnyOrder("move", "payment");
     assertThat(net.balance("beta", EURO)).isEqualTo(1_000);
   }

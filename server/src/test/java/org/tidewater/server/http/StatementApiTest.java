@@ -1,9 +1,11 @@
 package org.tidewater.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -14,6 +16,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
@@ -24,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.client.StatementRequest;
 import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.CredentialRequest;
 import org.tidewater.api.json.CredentialRole;
 import org.tidewater.api.json.ErrorCode;
@@ -32,6 +36,8 @@ import org.tidewater.api.json.Json;
 import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.Statement;
 import org.tidewater.api.text.Tokens;
+import org.tidewater.files.iso.StatementPage.Shares;
+import org.tidewater.files.iso.Writer;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
@@ -39,11 +45,17 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.config.Limits;
+import org.tidewater.ledger.posting.StatementQuery;
+import org.tidewater.ledger.posting.StatementReader;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
+import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.server.statement.Period;
+import org.tidewater.server.statement.StatementIso;
+import org.tidewater.server.statement.StatementViews;
+import org.tidewater.server.translate.PublishedMarket;
 
 /** Statements through the API, as JSON and CSV, for the whole ledger and for one desk. */
 @Timeout(120)
@@ -260,6 +272,70 @@ class StatementApiTest {
         .containsExactly("20000", "15000", "15000", "10000", "10000", "8000");
     assertThat(textsOf(all, "<AcctOwnrTxId>(\\w+)")).doesNotHaveDuplicates().hasSize(12_000);
     assertRefused("day=2026-03-02&to=2026-03-02", ErrorCode.INVALID_VALUE, "day");
+  }
+
+  @Test
+  void eachHoldingsBalancesAreFirstAndFinalOnItsOwnFirstAndLastPage() throws Exception {
+    instruct("2026-03-01T09:00:00Z", "in", new Order.Issue(new AccountPath("other"), leg(20_000)));
+    instruct("2026-03-02T08:00:00Z", "early", move("other", "fund/a", 1));
+    for (int i = 0; i < 5_100; i++) {
+      instruct("2026-03-02T09:00:00Z", "m" + i, new Order.Issue(new AccountPath("other"), leg(1)));
+    }
+    instruct("2026-03-02T10:00:00Z", "late", move("other", "fund/b", 1));
+
+    String all = get(ApiRig.DESK, "day=2026-03-02&format=semt017").body();
+
+    // Page 1 has fund/a and other, and page 2 fund/b and other.
+    assertThat(String.join(" ", textsOf(all, "<(Frst|Intrmy|Fnl)>")))
+        .isEqualTo("Frst Fnl Frst Intrmy Frst Fnl Intrmy Fnl");
+  }
+
+  @Test
+  void aTradeThatIsNoLongerKeptHasTheCashThatItsAccountBooked() {
+    var query = new StatementQuery(null, null, 0, 1);
+    var heading =
+        StatementViews.heading(rig.csd.config().name(), query, 1, 1, Consistency.FRESH, null);
+    ByteArrayOutputStream xml = new ByteArrayOutputStream();
+    Writer.many(
+        xml,
+        out -> {
+          StatementIso pages =
+              new StatementIso(
+                  out,
+                  Statement.Format.SEMT017,
+                  new PublishedMarket(Rulebook.UNPUBLISHED),
+                  Instant.EPOCH,
+                  (movements, _) -> Collections.nCopies(movements.size(), Shares.NONE),
+                  () -> new StatementReader(rig.csd.postings(), query));
+          pages.open(heading, List.of());
+          pages.add(traded("sale-1", "fund/a", ApiRig.ISIN, "-210"));
+          pages.add(traded("sale-2", "fund/a", ApiRig.ISIN, "-1"));
+          pages.add(traded("sale-2", "fund/b", "USD", "31.50"));
+          pages.add(traded("sale-1", "fund/a", "USD", "6615.00"));
+          pages.close(heading, List.of());
+        });
+
+    assertThat(textsOf(xml.toString(UTF_8), "<(?:Amt Ccy=\"USD\"|TxAddtlDtls)>([^<]+)"))
+        .containsExactly("6615.00", "No cash for this trade is booked beside it");
+  }
+
+  private static Statement.Movement traded(
+      String reference, String account, String asset, String amount) {
+    return new Statement.Movement(
+        "2026-03-02T09:00:00.000Z",
+        null,
+        account,
+        asset,
+        amount,
+        "0",
+        "trade",
+        "desk",
+        reference,
+        reference,
+        null,
+        null,
+        null,
+        null);
   }
 
   private static List<String> textsOf(String xml, String pattern) {

@@ -74,7 +74,7 @@ public final class SideJob {
         .loop()
         .execute(() -> {
           try {
-            if (reply.isReleased()) {
+            if (!reply.isWanted()) {
               throw new ApiException(Refusals.of(Failure.UNAVAILABLE));
             }
 
