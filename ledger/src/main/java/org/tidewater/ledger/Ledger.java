@@ -23,6 +23,7 @@ import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Pooling;
+import org.tidewater.ledger.command.Premises;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
@@ -35,6 +36,7 @@ import org.tidewater.ledger.context.Closures;
 import org.tidewater.ledger.context.Levels;
 import org.tidewater.ledger.context.TotalsRule;
 import org.tidewater.ledger.corporate.ActionReader;
+import org.tidewater.ledger.corporate.MarketClaims;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.liquidity.PausePolicies;
@@ -200,6 +202,16 @@ public final class Ledger implements StateMachine {
   }
 
   @Override
+  public long stampOn(ClientId client, String digest) {
+    return parts.reception.stampOn(client, digest);
+  }
+
+  @Override
+  public int checksumOf(Premises premises) {
+    return parts.reception.checksumOf(premises);
+  }
+
+  @Override
   public Exposure exposure(long wallMillis) {
     return parts.trees.exposure(parts.book, wallMillis);
   }
@@ -232,6 +244,11 @@ public final class Ledger implements StateMachine {
   @Override
   public OldInstructions oldInstructions() {
     return parts.lostWork.count();
+  }
+
+  @Override
+  public boolean mayHaveForgottenLostWork() {
+    return loss().epoch() != 0 && parts.archive.mayHaveForgotten(loss().untilMillis());
   }
 
   @Override
@@ -343,6 +360,11 @@ public final class Ledger implements StateMachine {
   @Override
   public ActionReader corporateActions() {
     return parts.actions.reader();
+  }
+
+  @Override
+  public MarketClaims marketClaims() {
+    return parts.actions.claims();
   }
 
   private BalanceSheet.Positions positions(ToLongFunction<LedgerName> sentToChild) {

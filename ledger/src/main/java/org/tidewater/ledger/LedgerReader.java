@@ -16,6 +16,7 @@ import org.tidewater.ledger.command.Allegement;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Premises;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
@@ -28,6 +29,7 @@ import org.tidewater.ledger.context.Closures;
 import org.tidewater.ledger.context.Levels;
 import org.tidewater.ledger.context.TotalsRule;
 import org.tidewater.ledger.corporate.ActionReader;
+import org.tidewater.ledger.corporate.MarketClaims;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.liquidity.PausePolicies;
@@ -121,6 +123,12 @@ public interface LedgerReader {
   /** Whether a copy of that request was turned away, later than the refusal of this number. */
   boolean wasTurnedAway(ClientId client, String digest, long afterRefusal);
 
+  /** The latest time of any {@link Command.Stamp} with this digest, or 0. */
+  long stampOn(ClientId client, String digest);
+
+  /** As {@link Command.Provided#seen}. */
+  int checksumOf(Premises premises);
+
   /** Looks at every asset, so it is for metrics. */
   Exposure exposure(long wallMillis);
 
@@ -138,6 +146,9 @@ public interface LedgerReader {
   LostSpans lostSpans();
 
   OldInstructions oldInstructions();
+
+  /** Whether some instructions that the latest loss ended may be kept no longer. */
+  boolean mayHaveForgottenLostWork();
 
   Rebuild rebuild();
 
@@ -204,6 +215,8 @@ public interface LedgerReader {
   PausePolicies pausePolicies();
 
   ActionReader corporateActions();
+
+  MarketClaims marketClaims();
 
   Pauses.WhenAllShort pausesWhenAllShort(@Nullable AccountPath account);
 

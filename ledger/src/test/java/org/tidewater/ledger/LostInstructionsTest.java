@@ -24,6 +24,7 @@ import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Rebuilding;
 import org.tidewater.ledger.command.Refusal;
@@ -237,17 +238,30 @@ class LostInstructionsTest extends LostSpanFixture {
         .containsExactly("C");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"beta", "beta bank2 cust2"})
-  void oneWithItsOwnMarkSettlesWithNoClaim(String lost) {
+  @Test
+  void oneWithItsOwnMarkSettlesWithNoClaim() {
+    Command.Instruct purchase = loseAPurchaseThatTheBackupHasOpen("beta");
+
+    assertThat(statusOf(purchase)).isEqualTo(Status.SETTLED);
+    assertThat(holdings()).containsExactly(0L, 40L, 600L);
+  }
+
+  @Test
+  void butNotIfNoParentCanShowThatItKeptItsAccounts() {
+    Command.Instruct purchase = loseAPurchaseThatTheBackupHasOpen("beta bank2 cust2");
+
+    assertThat(beta().oldInstructions().unclaimed()).isEqualTo(1);
+    assertSettled(claim(purchase));
+    assertThat(holdings()).containsExactly(0L, 40L, 600L);
+  }
+
+  private Command.Instruct loseAPurchaseThatTheBackupHasOpen(String lost) {
     Command.Instruct purchase = instruct("one", byName(Side.RECEIVE, OTHER, null));
     backUp();
     net.instruct("alpha", byName(Side.DELIVER, MAIN, null));
     net.pass(10_000);
     lose(lost);
-
-    assertThat(statusOf(purchase)).isEqualTo(Status.SETTLED);
-    assertThat(holdings()).containsExactly(0L, 40L, 600L);
+    return purchase;
   }
 
   @Test
@@ -341,6 +355,7 @@ class LostInstructionsTest extends LostSpanFixture {
           .isEqualTo(refused(Refusal.UNKNOWN_PROPOSAL));
     }
     assertThat(List.of(statusOf(move), statusOf(payment))).containsOnly(Status.LOST);
+    assertThat(send(move)).isEqualTo(new Result.Refused(Refusal.APPROVAL_LOST, Field.REFERENCE));
     assertThat(lostList()).containsExactlyInAnyOrder("move", "payment");
     assertThat(net.balance("beta", EURO)).isEqualTo(1_000);
   }
@@ -363,7 +378,7 @@ class LostInstructionsTest extends LostSpanFixture {
     net.apply("beta", new Rebuilding.Begin(net.nowMillis, List.of()));
     askAgain(List.of("beta", "bank2", "cust2"));
 
-    assertSettled(claim(purchase));
+    assertSettled(claimAsCertain("beta", purchase));
     assertThat(holdings()).containsExactly(40L, 0L, 600L);
   }
 

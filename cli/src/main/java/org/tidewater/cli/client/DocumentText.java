@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.FileReport;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
@@ -62,6 +63,9 @@ public final class DocumentText {
   }
 
   static String verdict(ApiError error) {
+    if (error.code() == ErrorCode.AWAITING_APPROVAL) {
+      return "waits";
+    }
     return error.isInDoubt() ? "in doubt" : error.retry() ? "not taken, send again" : "refused";
   }
 
@@ -168,13 +172,14 @@ public final class DocumentText {
             addField(
                 text,
                 name,
-                "%s %s %s %s of %s"
+                "%s %s %s %s of %s%s"
                     .formatted(
                         claim.path("account").asString(),
                         claim.path("owes").asBoolean() ? "owes" : "is owed",
                         claim.path("amount").asString(),
                         claim.path("currency").asString(),
-                        claim.path("corporate_action").asString())));
+                        claim.path("corporate_action").asString(),
+                        claim.path("in_doubt").asBoolean(false) ? ", in doubt" : "")));
       } else if (value.isArray()) {
         value.forEach(share ->
             addField(

@@ -13,6 +13,7 @@ import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Pooling;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result.Refused;
@@ -54,11 +55,14 @@ public final class AccessCheck {
       case Command.Open open -> check(grant.subtree(), open.account(), Field.ACCOUNT);
       case Command.Instruct instruct ->
           instruct.client().equals(grant.client()) ? check(grant, instruct) : FORBIDDEN;
-      case Command.Claim(var instruct) ->
+      case Command.Claim(var instruct, _) ->
           instruct.client().equals(grant.client()) ? check(grant, instruct.order()) : FORBIDDEN;
       case Command.Invalid item -> item.client().equals(grant.client()) ? null : FORBIDDEN;
       case Command.TurnedAway item -> item.client().equals(grant.client()) ? null : FORBIDDEN;
       case Command.UseUp item -> item.client().equals(grant.client()) ? null : FORBIDDEN;
+      case Command.Stamp item -> item.client().equals(grant.client()) ? null : FORBIDDEN;
+      case Command.Provided own ->
+          own.premises().client().equals(grant.client()) ? null : FORBIDDEN;
       case Command.Watch own -> own.client().equals(grant.client()) ? null : FORBIDDEN;
       case Control control -> check(grant.subtree(), control);
       case Approving.Decide _ -> null;
@@ -68,7 +72,11 @@ public final class AccessCheck {
 
   private @Nullable Refused check(Subtree subtree, Control control) {
     Instruction target = lookUp.apply(control.client(), control.reference());
-    return target != null && subtree.covers(target.order())
+    // The messages that a pool still awaits may be for any of its client's accounts.
+    return target != null
+            && subtree.covers(target.order())
+            && (!Pooling.isIncomplete(target.order())
+                || subtree.covers(credentials.subtreeOf(control.client())))
         ? null
         : new Refused(Refusal.UNKNOWN_REFERENCE, Field.REFERENCE);
   }

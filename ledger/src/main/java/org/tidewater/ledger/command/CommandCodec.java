@@ -41,7 +41,8 @@ public final class CommandCodec {
           out.writeLong(instruct.afterRefusal());
         }
       }
-      case Command.Claim claim -> write(claim.request(), out.writeByte(CLAIM));
+      case Command.Claim claim ->
+          write(claim.request(), out.writeByte(CLAIM).writeBoolean(claim.isCertain()));
       case Command.InEpoch sent ->
           write(sent.request(), out.writeByte(IN_EPOCH).writeLong(sent.epoch()));
       case Command.InOrder list -> {
@@ -59,6 +60,14 @@ public final class CommandCodec {
       case Command.UseUp used -> {
         used.client().write(out.writeByte(48));
         out.writeString(used.digest());
+      }
+      case Command.Stamp(var client, var digest, long madeMillis) -> {
+        client.write(out.writeByte(43));
+        out.writeString(digest).writeLong(madeMillis);
+      }
+      case Command.Provided(var premises, int seen, int requests) -> {
+        premises.write(out.writeByte(44));
+        out.writeInt(seen).writeInt(requests);
       }
       case Command.Watch(var client, boolean isOn, var revision) -> {
         client.write(out.writeByte(49));
@@ -159,9 +168,9 @@ public final class CommandCodec {
     throw new MalformedException("only a request has an epoch");
   }
 
-  private static Command readClaim(int form, ByteReader in) {
+  private static Command readClaim(boolean isCertain, int form, ByteReader in) {
     return switch (form) {
-      case 2, 8, TAGGED, AFTER_REFUSAL -> new Command.Claim(readInstruct(form, in));
+      case 2, 8, TAGGED, AFTER_REFUSAL -> new Command.Claim(readInstruct(form, in), isCertain);
       default -> throw new MalformedException("only an instruction is claimed");
     };
   }
@@ -197,10 +206,12 @@ public final class CommandCodec {
     return switch (tag) {
       case 1 -> new Command.Open(AccountPath.read(in));
       case 2, 8, TAGGED, AFTER_REFUSAL -> readInstruct(tag, in);
-      case CLAIM -> readClaim(in.readByte(), in);
+      case CLAIM -> readClaim(in.readBoolean(), in.readByte(), in);
       case 11 ->
           new Command.InOrder(in.readInt(), ClientId.read(in), in.readNullable(Reference::read));
       case 13 -> new Command.Invalid(ClientId.read(in), Reference.read(in));
+      case 43 -> new Command.Stamp(ClientId.read(in), in.readString(), in.readLong());
+      case 44 -> new Command.Provided(Premises.read(in), in.readInt(), in.readInt());
       case 47 -> new Command.TurnedAway(ClientId.read(in), in.readString(), in.readInt());
       case 48 -> new Command.UseUp(ClientId.read(in), in.readString());
       case 49 -> new Command.Watch(ClientId.read(in), in.readBoolean(), Revision.read(in));

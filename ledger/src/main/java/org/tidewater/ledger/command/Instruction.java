@@ -95,7 +95,8 @@ public record Instruction(
             own.counterpartyCancels(),
             own.original(),
             own.amendedMillis(),
-            found));
+            found,
+            own.struck()));
   }
 
   /** Null unless it has gone on in parts. */
@@ -181,6 +182,17 @@ public record Instruction(
   /** Whether one leg is booked here, and the other is still to come. */
   public boolean isDecided() {
     return standing != null && standing.legToCome() != null;
+  }
+
+  /**
+   * Whether its counterparty may have been told of a settlement that no view here can show, for an
+   * overdue leg. That is so of a part, and of securities alone, which could be a cheating seller's
+   * gift. A booked cash leg proves that a whole trade has settled, since the cash root decides.
+   */
+  public boolean mayLackASettlement(long nowMillis) {
+    return isDecided()
+        && isOverdue(nowMillis)
+        && (parts() != null || requireNonNull(standing).legToCome() == Tree.CASH);
   }
 
   /**

@@ -12,6 +12,11 @@ public enum Refusal {
   ASSET_NOT_HELD_HERE("this ledger is not in that asset's tree"),
   NOT_A_ROOT("only the root of an asset's tree issues and redeems it"),
   INSUFFICIENT_BALANCE("the account's unlocked balance is too small"),
+  APPROVAL_LOST(
+      "this waited for approval in books that were lost, and is not booked; use a new reference"),
+  POSITION_BOOKED("this opening position has been booked under another reference or client"),
+  POSITION_CONFLICT(
+      "the account has had another opening position in this asset, or holds some; use a move"),
   TOO_LARGE("the amount in issue would not fit in 63 bits"),
   REFERENCE_CONFLICT("this reference is in use for a different instruction"),
   UNKNOWN_REFERENCE("no instruction has this reference"),
@@ -208,6 +213,12 @@ public enum Refusal {
       "nothing changed: this request bears another epoch than the books, which have lost work; claim what had settled, and instruct anew what you still want"),
   NOTHING_TO_CLAIM(
       "nothing proves that this settled, so it has no effect in these books; if you were told that it had settled, ask the operator to look in suspense before you instruct it anew"),
+  TOO_OLD_TO_TELL(
+      "this ledger no longer keeps outcomes as old as this one's, so it cannot say whether this settled; look in your statements, and do not instruct it anew until you know"),
+  REALLOCATED_SINCE(
+      "this settled after a later reallocation, which the books have lost; claim it with its last accounts and that reallocation's number"),
+  MAY_BE_ANOTHERS(
+      "this ticket or common id has settled, but no ledger still knows for which instruction; if no other can have had it, claim this as certain, and otherwise have the operator allocate its legs; do not instruct it anew"),
   ALREADY_CLAIMED("another instruction has the settlement under this ticket or these terms"),
   /** Worth retrying. */
   STILL_SOUGHT(
@@ -228,6 +239,8 @@ public enum Refusal {
   ACTION_CONFLICT("a corporate action with other terms has this id, even if it was withdrawn"),
   RECORD_TIME_TOO_NEAR(
       "the record time has passed, or is so near that a later trade may have settled already"),
+  EX_DATE_PASSED(
+      "this is today or later, since ledgers may have forgotten the trades of an earlier day and could list no market claim for them"),
   TOO_MANY_ACTIONS("the depository keeps at most 10,000 corporate actions"),
   NOT_RECORDED("the depository has yet to record this action, so its total is not known"),
   WRONG_TOTAL("nothing was paid: the proceeds come to another total"),
@@ -278,7 +291,8 @@ public enum Refusal {
 
   /**
    * Whether the ledger remembers it, so that no copy of the request can act. An instruction's is
-   * not needed if every copy must be refused anyway. Any other order has one answer for good.
+   * not needed if every copy must be refused anyway, but a pooled message's depends on the others.
+   * Any other order has one answer for good.
    */
   public boolean usesUpReferenceOf(Order order) {
     return switch (this) {
@@ -304,7 +318,7 @@ public enum Refusal {
           OTHER_TAKER,
           TAKER_UNNAMED,
           OWN_TICKET ->
-          !(order instanceof Order.Settle);
+          !(order instanceof Order.Settle) || Pooling.poolOf(order) != null;
       default -> !putsOff();
     };
   }

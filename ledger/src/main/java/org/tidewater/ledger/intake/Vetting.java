@@ -42,9 +42,11 @@ import org.tidewater.ledger.rulebook.InstrumentList;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.HashLock;
+import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.ReplyKey;
 import org.tidewater.protocol.value.Ticket;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.value.Vouchers;
@@ -97,6 +99,26 @@ public final class Vetting {
     return names.resolve(order.onRoute(context.levels().ofTickets()));
   }
 
+  /**
+   * The same for a new one. With no date, only its ticket can tell the buyer that a sale was struck
+   * after a record time, and so has no market claim.
+   */
+  Order.Settle asTakenNow(Order.Settle order) {
+    Order.Settle taken = asTaken(order);
+    boolean tellsItsTime =
+        context.recordDates().hasAny()
+            && taken.securities() != null
+            && context.recordDates().isInClaimPeriod(taken.securities().asset())
+            && taken.kind() == Kind.TRADE
+            && taken.holdsSecret()
+            && taken.byName() == null
+            && !taken.date().isStated()
+            && taken.level() > 0;
+    return tellsItsTime
+        ? taken.named(taken.names().reachedBy(ReplyKey.ofIssue(context.nowMillis())))
+        : taken;
+  }
+
   /** {@code drawn} is the hash of the secret that came with it, if it holds one. */
   Optional<Refused> check(Command.Instruct request, @Nullable HashLock drawn, long nowMillis) {
     return switch (request.order()) {
@@ -105,6 +127,7 @@ public final class Vetting {
           checkAccount(move.from(), Field.FROM)
               .or(() -> checkAccount(move.to(), Field.TO))
               .or(() -> unless(!move.from().equals(move.to()), Refusal.SAME_ACCOUNT, Field.TO))
+              .or(() -> new Openings(book, archive).check(move))
               .or(() -> checkFunds(move.from(), move.leg()));
       case Order.Issue issue ->
           checkRoot(issue.account(), issue.leg())
@@ -115,6 +138,7 @@ public final class Vetting {
                       !Publisher.hasOtherDecimals(book, issue.leg().asset()),
                       Refusal.UNKNOWN_INSTRUMENT,
                       Field.ASSET))
+              .or(() -> new Openings(book, archive).check(issue))
               .or(() -> unless(book.hasRoomFor(issue.leg()), Refusal.TOO_LARGE, Field.AMOUNT));
       case Order.Redeem redeem ->
           checkRoot(redeem.account(), redeem.leg())
@@ -172,10 +196,11 @@ public final class Vetting {
         || naming.allegedDate(order).epochDay() == day;
   }
 
-  /** Only what it takes to find an old request's legs and book them. No rule is applied again. */
+  /** What it takes to find an old request's legs, and the rules that no operator can change. */
   public Optional<Refused> checkClaim(Command.Instruct request, Order.Settle order) {
     boolean isByName = order.byName() != null;
     return checkAccounts(order)
+        .or(() -> checkProceeds(order))
         .or(() ->
             unless(
                 context.config().permits(order.scope())

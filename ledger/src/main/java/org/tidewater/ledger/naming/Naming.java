@@ -24,6 +24,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Settlement;
+import org.tidewater.ledger.command.Struck;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.instruction.Driver;
@@ -220,6 +221,23 @@ public final class Naming implements Principals, Pacer.Notes {
     return context.seals().hide(markOf(row.client(), row.reference(), row.ownSecret()), ticket);
   }
 
+  /** If a taker gives no time, no record time lies between its issuer's arrival and the match. */
+  @Override
+  public void strike(int party, Struck struck) {
+    InstructionRow row = table.at(party);
+    row.strike(struck.isKnown() ? struck : new Struck(0, row.instructedMillis()));
+  }
+
+  /** Every byte of a TAKE costs the pair's channel some of its rate. */
+  @Override
+  public Struck struckToTell(int party, boolean hasTradeDate) {
+    InstructionRow row = table.at(party);
+    boolean matters =
+        row.kind() == Kind.TRADE
+            && (hasTradeDate || context.recordDates().isInClaimPeriod(row.asset(row.securities())));
+    return matters ? row.struck() : Struck.UNKNOWN;
+  }
+
   @Override
   public HashLock bind(int party, Mark taker) {
     InstructionRow row = table.at(party);
@@ -243,6 +261,9 @@ public final class Naming implements Principals, Pacer.Notes {
         .filter(one -> one.isDebit() && one.leg().tree() == Tree.CASH)
         .findFirst()
         .ifPresent(price -> agreeOn(row, price.leg().amount().units()));
+    if (guessOf(row.order()).anyMatch(hash::equals)) {
+      row.strike(Struck.BY_GUESS);
+    }
     row.become(Pairing.FOUND);
   }
 

@@ -76,8 +76,13 @@ public final class Actions {
               sent.client(),
               sent.reference().value(),
               "");
-      case Command.Claim(var sent) ->
-          new Action(actor, Verb.INSTRUCT, sent.client(), sent.reference().value(), "claimed");
+      case Command.Claim(var sent, boolean isCertain) ->
+          new Action(
+              actor,
+              Verb.INSTRUCT,
+              sent.client(),
+              sent.reference().value(),
+              isCertain ? "claimed as certain" : "claimed");
       case Command.Cancel cancel -> on(cancel, Verb.CANCEL, "");
       case Control.Hold hold -> on(hold, hold.held() ? Verb.HOLD : Verb.RELEASE, "");
       case Control.Prioritise change -> on(change, Verb.PRIORITISE, change.priority());
@@ -206,9 +211,10 @@ public final class Actions {
   /** The terms of a move, an issue or a redemption. Empty for an order that can be looked up. */
   public static String text(Order order) {
     return switch (order) {
-      case Order.Move(var from, var to, var leg) ->
+      case Order.Move(var from, var to, var leg, _) ->
           "move " + text(leg) + " from " + from.value() + " to " + to.value();
-      case Order.Issue(var account, var leg) -> "issue " + text(leg) + " into " + account.value();
+      case Order.Issue(var account, var leg, _) ->
+          "issue " + text(leg) + " into " + account.value();
       case Order.Redeem(var account, var leg) -> "redeem " + text(leg) + " from " + account.value();
       case Order.Settle _ -> "";
     };

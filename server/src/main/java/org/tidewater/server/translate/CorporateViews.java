@@ -9,10 +9,9 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.CorporateAction;
@@ -21,6 +20,7 @@ import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.text.AssetCodes;
 import org.tidewater.api.text.Decimals;
 import org.tidewater.api.text.Times;
+import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
@@ -28,14 +28,13 @@ import org.tidewater.ledger.command.CorporateAction.Announce;
 import org.tidewater.ledger.command.CorporateAction.Correct;
 import org.tidewater.ledger.command.CorporateAction.Pay;
 import org.tidewater.ledger.command.Instruction;
-import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Refusal;
-import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.corporate.ActionReader;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.rulebook.Rulebook;
 import org.tidewater.ledger.view.ActionView;
+import org.tidewater.ledger.view.MarketClaim;
 import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Asset;
@@ -251,14 +250,17 @@ public final class CorporateViews {
         status(row.status()));
   }
 
-  public static CorporateAction.Claim view(ActionView.MarketClaim claim, ActionTerms terms) {
-    return new CorporateAction.Claim(
-        claim.client().value(),
-        claim.reference().value(),
-        claim.account().value(),
-        Decimals.format(terms.security(), claim.quantity()),
-        Decimals.format(terms.currency(), claim.amount()),
-        claim.owes());
+  public static Stream<CorporateAction.Claim> view(MarketClaim claim, ActionTerms terms) {
+    return claim.shares().stream()
+        .map(share ->
+            new CorporateAction.Claim(
+                claim.client().value(),
+                claim.reference().value(),
+                share.account().value(),
+                Decimals.format(terms.security(), share.quantity()),
+                Decimals.format(terms.currency(), share.amount()),
+                claim.owes(),
+                claim.isInDoubt() ? true : null));
   }
 
   /** The figure of a payment or a correction, with its decimals. Null for any other request. */
@@ -282,31 +284,23 @@ public final class CorporateViews {
 
   /** Null if this instruction neither owes nor is owed. */
   public static @Nullable List<CorporateAction.ClaimDue> claimDue(
-      ActionReader actions, ClientId client, Instruction instruction) {
-    Split securities =
-        instruction.order() instanceof Order.Settle order ? order.securities() : null;
-    List<ActionView.MarketClaim> claims =
-        securities == null
-            ? List.of()
-            : actions.claimsOf(securities.asset(), client, instruction.reference());
-    if (claims.isEmpty()) {
-      return null;
-    }
-    Map<ActionId, Asset> currencies = new HashMap<>();
+      LedgerReader books, ClientId client, Instruction instruction) {
     List<CorporateAction.ClaimDue> due = new ArrayList<>();
-    for (ActionView.MarketClaim claim : claims) {
+    for (MarketClaim claim : books.marketClaims().of(client, instruction)) {
       Asset currency =
-          currencies.computeIfAbsent(
-              claim.action(), id -> requireNonNull(actions.find(id)).terms().currency());
-      due.add(
-          new CorporateAction.ClaimDue(
-              claim.action().toString(),
-              claim.account().value(),
-              currency.code(),
-              Decimals.format(currency, claim.amount()),
-              claim.owes()));
+          requireNonNull(books.corporateActions().find(claim.action())).terms().currency();
+      for (MarketClaim.Share share : claim.shares()) {
+        due.add(
+            new CorporateAction.ClaimDue(
+                claim.action().toString(),
+                share.account().value(),
+                currency.code(),
+                Decimals.format(currency, share.amount()),
+                claim.owes(),
+                claim.isInDoubt() ? true : null));
+      }
     }
-    return due;
+    return due.isEmpty() ? null : due;
   }
 
   private static CorporateAction.Status status(ActionView.Status status) {

@@ -122,6 +122,8 @@ public final class Refusals {
       case NOT_A_LEAF -> ErrorCode.NOT_A_LEAF;
       case UNDER_A_LEAF -> ErrorCode.UNDER_A_LEAF;
       case OMNIBUS_ACCOUNT -> ErrorCode.OMNIBUS_ACCOUNT;
+      case POSITION_BOOKED -> ErrorCode.POSITION_BOOKED;
+      case POSITION_CONFLICT -> ErrorCode.POSITION_CONFLICT;
       case SAME_ACCOUNT -> ErrorCode.SAME_ACCOUNT;
       case TOO_MANY_ACCOUNTS -> ErrorCode.TOO_MANY_ACCOUNTS;
       case ASSET_NOT_HELD_HERE -> ErrorCode.ASSET_NOT_HELD_HERE;
@@ -158,6 +160,7 @@ public final class Refusals {
       case NOTHING_TO_AMEND, NOTHING_TO_REALLOCATE -> ErrorCode.NOTHING_TO_AMEND;
       case AWAITS_APPROVAL, MOVE_IS_WAITING -> ErrorCode.AWAITING_APPROVAL;
       case NOT_APPROVED,
+          APPROVAL_LOST,
           APPROVAL_LAPSED,
           APPROVED_OUT_OF_TURN,
           APPROVAL_WAS_REFUSED,
@@ -173,7 +176,13 @@ public final class Refusals {
       case BOOKS_LOST -> ErrorCode.BOOKS_LOST;
       case NOTHING_TO_CLAIM -> ErrorCode.NOT_FOUND;
       case UNCLAIMED_SETTLEMENT -> ErrorCode.IN_SUSPENSE;
-      case ALREADY_CLAIMED, PREDATES_LOSS, REALLOCATION_LOST -> ErrorCode.REBUILD_CONFLICT;
+      case ALREADY_CLAIMED,
+          MAY_BE_ANOTHERS,
+          TOO_OLD_TO_TELL,
+          REALLOCATED_SINCE,
+          PREDATES_LOSS,
+          REALLOCATION_LOST ->
+          ErrorCode.REBUILD_CONFLICT;
       case STILL_SOUGHT -> ErrorCode.OVERLOADED;
       case TICKET_UNEXPECTED, TICKET_BY_NAME -> ErrorCode.TICKET_UNEXPECTED;
       case TICKET_MISMATCH, OTHER_DAY, DATE_UNTOLD, OTHER_ISSUER, OTHER_TAKER ->
@@ -221,7 +230,7 @@ public final class Refusals {
           AMOUNT_UNPROVED,
           NOBODY_SAW_IT_SETTLE ->
           ErrorCode.REBUILD_CONFLICT;
-      case SUSPENSE_ACCOUNT, INCOME_ACCOUNT, VOUCHER -> ErrorCode.INVALID_VALUE;
+      case SUSPENSE_ACCOUNT, INCOME_ACCOUNT, VOUCHER, EX_DATE_PASSED -> ErrorCode.INVALID_VALUE;
       case UNKNOWN_ACTION -> ErrorCode.UNKNOWN_ACTION;
       case ACTION_CONFLICT,
           ACTION_WAS_REFUSED,
