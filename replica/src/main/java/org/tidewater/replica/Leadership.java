@@ -111,7 +111,7 @@ final class Leadership {
     this.uplink = uplink;
     this.entries = new LeadersEntries(member, loop);
     this.gate = member.gate();
-    this.links = new LinkEnds(ledger, uplink.carriers(), loop.stalls(), gate.isCleared());
+    this.links = new LinkEnds(ledger, uplink.carriers(), loop.stalls(), gate.isCleared(), gate);
     this.challenges = new Challenges(ledger, links, entries::log);
     this.guard =
         new RollbackGuard(
@@ -182,9 +182,9 @@ final class Leadership {
     cover.vouch();
   }
 
-  /** Whether clients are kept waiting for a parent that an operator's word could stand in for. */
+  /** Whether anybody is kept waiting for a parent that an operator's word could stand in for. */
   boolean awaitsParent() {
-    return ledger.recovery().awaitsParent() || cover.awaitsReferee();
+    return ledger.recovery().awaitsParent() || cover.awaitsReferee() || cover.awaitsWitness();
   }
 
   boolean mayAcceptLoss() {
@@ -383,7 +383,9 @@ final class Leadership {
     due = Math.min(due, lead(nowMillis));
     boolean current =
         guard.isOpen() && !ledger.recovery().awaitsParent() && cover.start().isStarted();
+    long witnessed = gate.witnessedIndex();
     due = Math.min(due, cover.bookmarks().step(current, isAlone, nextBookmarkMillis, nowMillis));
+    due = links.awaitsWitness() && gate.witnessedIndex() > witnessed ? nowMillis : due;
     due = handover.isUnderWay() ? due : Math.min(due, childBookmarks.step(nowMillis));
     return Math.min(due, cover.flush(nowMillis));
   }

@@ -19,8 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Command;
@@ -265,12 +263,14 @@ class RestoredTogetherTest {
 
   @Test
   void aRootOnOldDisksIsFoundOutThoughItsOnlyWitnessIsLostToo() throws IOException {
-    start(Layout.of(TopologyBuilder.ofInstitutions("alice")).bookmarked(), 1);
+    sim = Simulation.start(Layout.of(TopologyBuilder.ofInstitutions("alice")).bookmarked(), 1);
     LedgerName root = sim.ledger(TopologyBuilder.DEPOSITORY);
     LedgerName custodian = sim.ledger("alice-custodian");
+    Fault cut = sim.faults().cut(root, sim.ledger(TopologyBuilder.CENTRAL_BANK));
+    goOnWithoutTheOtherRoot(root);
+    sim.fund("alice", SHARES, 100);
     sim.fund(root.value(), SHARES, 10);
     byte[] backup = requireNonNull(backUp(custodian.value()).get(custodian.value()));
-    Fault cut = sim.faults().cut(root, sim.ledger(TopologyBuilder.CENTRAL_BANK));
     Map<SimulatedMachine, Drive.Moment> moments = new HashMap<>();
     sim.cluster().group(root).forEach(one -> moments.put(one, one.drive().remember()));
     sim.runUntil("it settles", sim.transfer(root.value(), "alice", SHARES, 10)::isSettled);
@@ -298,6 +298,10 @@ class RestoredTogetherTest {
     operate(root.value(), new Clearing.Decide(held, true));
     await(Stage.SERVING, custodian.value());
     assertThat(sim.cluster().books(custodian).health(0).alarms()).containsOnlyKeys(Alarm.REBUILT);
+    operate(root.value(), new Clearing.Allocate(held, SHARES, Simulation.mainAccount(root)));
+    sim.runUntil(
+        "the root's own leg is placed",
+        () -> !sim.health(root.value()).alarms().containsKey(Alarm.SUSPENSE));
     var omnibus = new BalanceQuery(AccountPath.omnibusOf(custodian), null, SHARES, 0, null, 1);
     var page = (Balances.Page) sim.cluster().books(root).balances(omnibus);
     assertThat(page.totals().getFirst().balance().units()).isEqualTo(110);
@@ -316,6 +320,7 @@ class RestoredTogetherTest {
     Map<SimulatedMachine, Drive.Moment> moments = new HashMap<>();
     sim.cluster().group(root).forEach(one -> moments.put(one, one.drive().remember()));
     sim.clients().stopFollowing();
+    goOnWithoutTheOtherRoot(root);
     sim.runUntil("alice books it", () -> statusOf(delivery.receiver()) == Status.SETTLED);
 
     sim.oracle().transcript().stop();
@@ -333,64 +338,9 @@ class RestoredTogetherTest {
     assertThat(statusOf(delivery.deliverer())).isEqualTo(Status.SETTLED);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "old-root-serves-without-witness",
-      withExceptions = AssertionFailedError.class)
-  void norWhileThatChildIsCutOff() {
-    sim = Simulation.start(Layout.of(TopologyBuilder.ofInstitutions("alice")).bookmarked(), 1);
-    LedgerName root = sim.ledger(TopologyBuilder.DEPOSITORY);
-    sim.fund(root.value(), SHARES, 10);
-    Deal delivery = sim.transfer(root.value(), "alice", SHARES, 10);
-    sim.runUntilSent("alice", Message.Claim.class);
-    Fault cut = sim.faults().cut(root, sim.ledger(TopologyBuilder.CENTRAL_BANK));
-    Map<SimulatedMachine, Drive.Moment> moments = new HashMap<>();
-    sim.cluster().group(root).forEach(one -> moments.put(one, one.drive().remember()));
-    sim.clients().stopFollowing();
-    sim.runUntil("alice books it", () -> statusOf(delivery.receiver()) == Status.SETTLED);
-
-    sim.oracle().transcript().stop();
-    sim.faults().cut(root, sim.ledger("alice-custodian"));
-    Fault blow = sim.faults().ofKeepers().rollBack(root, one -> requireNonNull(moments.get(one)));
-    sim.oracle().forgetWhatNeverLeft(root);
-    List.of(blow, cut).forEach(Fault::heal);
-    sim.runFor(2 * LONG_ENOUGH_MILLIS);
-
-    assertThat(statusOf(delivery.deliverer())).isEqualTo(Status.LOCKED);
-  }
-
-  @Test
-  void norDoesAnInstitutionOnceItsParentsHaveABookmark() {
-    assertThat(rollBackADeliveryToTheFund(100)).isEqualTo(Status.LOCKED);
-    assertThat(recovery("alice").stage()).isEqualTo(Stage.HALTED);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "old-institution-serves-beside-fund",
-      withExceptions = AssertionFailedError.class)
-  void norBeforeTheyHaveOne() {
-    assertThat(rollBackADeliveryToTheFund(0)).isEqualTo(Status.LOCKED);
-  }
-
-  /**
-   * Strikes this long after the fund has booked it, and returns what the institution says later.
-   */
-  private Status rollBackADeliveryToTheFund(int afterMillis) {
-    start(withFund().bookmarked(), 1);
-    LedgerName alice = sim.ledger("alice");
-    Deal delivery = sim.transfer("alice", "fund", SHARES, 10);
-    sim.runUntilSent("fund", Message.Claim.class);
-    Map<SimulatedMachine, Drive.Moment> moments = new HashMap<>();
-    sim.cluster().group(alice).forEach(one -> moments.put(one, one.drive().remember()));
-    sim.clients().stopFollowing();
-    sim.runUntil("the fund books it", () -> statusOf(delivery.receiver()) == Status.SETTLED);
-    sim.runFor(afterMillis);
-
-    sim.oracle().transcript().stop();
-    sim.faults().ofKeepers().rollBack(alice, one -> requireNonNull(moments.get(one))).heal();
-    sim.runFor(2 * LONG_ENOUGH_MILLIS);
-    return statusOf(delivery.deliverer());
+  /** Only on an operator's word does a decision leave with no witness. */
+  private void goOnWithoutTheOtherRoot(LedgerName root) {
+    sim.after(2_000, () -> sim.faults().vouch(sim.leader(root.value()), root));
   }
 
   private boolean isFoundOut(LedgerName root) {

@@ -73,6 +73,8 @@ public final class Link {
   private long received;
   private final CheckedNumber stalled = new CheckedNumber();
   private Cuts cuts = Cuts.NONE;
+  private long lastDecision;
+  private long lastTrade;
 
   /** Of those two positions, which reads state and neighbours are told. */
   private long checksum;
@@ -156,6 +158,34 @@ public final class Link {
   public void send(Message message) {
     outbox.add(message);
     digest.sent(nameHash, message);
+    // An ordinary settlement is not sent this way. These follow a rebuild, or pay a dividend.
+    if (message instanceof Message.Settled
+        || message instanceof Message.Restated
+        || message instanceof Message.OfActions) {
+      noteDecision();
+    }
+  }
+
+  /** The last message that was sent says what this ledger has decided by itself. */
+  public void noteDecision() {
+    lastDecision = sent();
+  }
+
+  /**
+   * No later message says what this ledger has decided by itself. It is no state: in books that
+   * have just been loaded, any message may.
+   */
+  public long lastDecision() {
+    return lastDecision;
+  }
+
+  /** As {@link #noteDecision}, for a trade that the cash root tells the depository of as well. */
+  public void noteTrade() {
+    lastTrade = sent();
+  }
+
+  public long lastTrade() {
+    return lastTrade;
   }
 
   /** Sends the parent a message from below, with no via. */
@@ -380,6 +410,8 @@ public final class Link {
   /** Drops the outbox, and goes on after these positions. */
   public void restart(long lastSent, long lastReceived) {
     outbox.drop(backlog());
+    lastDecision = 0;
+    lastTrade = 0;
     onMove.accept(number);
     acknowledged = lastSent;
     received = lastReceived;
@@ -421,5 +453,6 @@ public final class Link {
     setStalled(in.readBoolean());
     in.readList(MessageCodec::read).forEach(outbox::add);
     outbox.closeRun();
+    noteDecision();
   }
 }

@@ -5,6 +5,7 @@ import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.table.CheckedNumber;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Cutoff;
@@ -12,6 +13,7 @@ import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Seal;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -67,6 +69,18 @@ final class Bookkeeper {
       long seal = above.passedDown(record.kind(), asset.tree()).bits();
       child.link.sendSettled(
           asset.tree(), record.cutoffMillis(), direction, proof.secret(), balance, seal);
+    }
+    if (!gate.goesToParent(record)) {
+      noteDecision(record, child.link);
+    }
+  }
+
+  /** The depository only follows the cash root in a trade. */
+  private void noteDecision(OpenRecord record, Link link) {
+    if (!gate.isRoot() || record.kind() != Kind.TRADE) {
+      link.noteDecision();
+    } else if (record.asset().tree() == Tree.CASH) {
+      link.noteTrade();
     }
   }
 

@@ -36,6 +36,7 @@ public final class Coverage {
   private final @Nullable RefereeLine holder;
   private final @Nullable Presence presence;
   private final @Nullable RollCall rollCall;
+  private final LinkEnds links;
   private final Fence fence = new Fence();
   private final TurnLog log;
   private final StartProof start;
@@ -57,6 +58,7 @@ public final class Coverage {
       Observer observer) {
     Lines lines = Lines.of(member, links, uplink);
     this.member = member;
+    this.links = links;
     this.recovery = member.ledger().recovery();
     this.protection = recovery.protection();
     this.keeper = member.keeper();
@@ -112,10 +114,10 @@ public final class Coverage {
    * @param mayLog false during a handover, which one more entry would spoil
    */
   public long step(LongUnaryOperator beatAfter, boolean mayLog, long nowMillis) {
+    steppedMillis = nowMillis;
     if (!start.isKept()) {
       return NEVER;
     }
-    steppedMillis = nowMillis;
     if (!recovery.isServing()) {
       log.rest();
       runs.rest(nowMillis);
@@ -168,6 +170,7 @@ public final class Coverage {
   /** An operator's word stands in for a referee that is gone. */
   public void vouch() {
     turns.vouch(awaitsReferee());
+    bookmarks.vouch(steppedMillis);
   }
 
   /** Machines that have been replaced hear nothing, and if uncovered have no gate to stop them. */
@@ -298,6 +301,11 @@ public final class Coverage {
             || (isUnlodged() && (!protection.isRenewing() || isHolderSilent(steppedMillis))));
   }
 
+  /** Whether a child's outcomes wait for a bookmark that no parent is there to take. */
+  public boolean awaitsWitness() {
+    return links.awaitsWitness() && bookmarks.isSilent(steppedMillis);
+  }
+
   public KeeperStatus status(long nowMillis) {
     Feed feed = runs.feed();
     KeeperStatus logged = CoverStatus.of(member);
@@ -306,7 +314,8 @@ public final class Coverage {
     } else if (recovery.stage() == Recovery.Stage.CONFIRMING && funds.obstacle() != null) {
       return new KeeperStatus(State.TURNING, 0, funds.obstacle());
     }
-    boolean silent = isForsaken(nowMillis) || isHolderSilent(nowMillis);
+    boolean isHeldUp = isForsaken(nowMillis) || awaitsWitness();
+    boolean silent = isHeldUp || isHolderSilent(nowMillis);
     Obstacle obstacle = runs.obstacle();
     Obstacle why = silent ? Obstacle.REFEREE_SILENT : obstacle;
     long kept = feed == null ? 0 : feed.keptIndex();
@@ -327,7 +336,7 @@ public final class Coverage {
           new KeeperStatus(
               start.isStarted() && kept > 0 ? State.COVERED : State.TURNING,
               kept,
-              isForsaken(nowMillis) ? why : obstacle);
+              isHeldUp ? why : obstacle);
     };
   }
 

@@ -47,6 +47,9 @@ public final class OwnBookmarks {
   private long rodeMillis = -LEAST_RIDING_GAP_MILLIS;
   private long loggedIndex;
 
+  /** Whether an operator's word stands in for the parents, until one of them answers. */
+  private boolean vouched;
+
   /** Work up to here may have been confirmed with no bookmark. */
   private long unbookmarkedIndex;
 
@@ -103,7 +106,9 @@ public final class OwnBookmarks {
         isOfEarlierRelease || frame instanceof LinkFrame.Placed ? lineTo(neighbour) : null;
     if (line == null) {
       return false;
-    } else if (!(frame instanceof LinkFrame.Placed answer)) {
+    }
+    vouched = false;
+    if (!(frame instanceof LinkFrame.Placed answer)) {
       line.hearOfEarlierRelease(nowMillis);
     } else if (line.receive(replica, answer, nowMillis)
         && cleared != null
@@ -242,12 +247,30 @@ public final class OwnBookmarks {
     }
   }
 
+  /** Whether no parent answers. */
+  boolean isSilent(long nowMillis) {
+    for (BookmarkLine line : lines) {
+      if (!line.isSilent(nowMillis)) {
+        return false;
+      }
+    }
+    return !lines.isEmpty();
+  }
+
+  void vouch(long nowMillis) {
+    vouched = isSilent(nowMillis);
+  }
+
   private void openGate(long nowMillis) {
-    boolean doesWithout = recovery.protection().interim() == Protection.Interim.NOBODY;
     for (BookmarkLine line : lines) {
       member.gate().bookmark(indexAt(line));
-      doesWithout &= line.isSilent(nowMillis);
+      member.gate().witness(indexAt(line));
     }
+    boolean isSilent = isSilent(nowMillis);
+    if (isSilent && (vouched || recovery.protection().isWaived())) {
+      member.gate().witness(member.gate().clearedIndex());
+    }
+    boolean doesWithout = isSilent && recovery.protection().interim() == Protection.Interim.NOBODY;
     if (doesWithout) {
       member.gate().bookmark(member.gate().clearedIndex());
       unbookmarkedIndex = member.appliedIndex();

@@ -2,8 +2,8 @@ package org.tidewater.replica.member;
 
 import java.util.function.Consumer;
 import org.tidewater.ledger.operate.Protection;
-import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.replica.consensus.RaftContext;
+import org.tidewater.replica.link.Witnesses;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.wire.PeerMessage;
 
@@ -14,8 +14,9 @@ import org.tidewater.replica.wire.PeerMessage;
  *
  * <p>A neighbour would show that a ledger had lost what it was sent, and a client cannot. So what
  * clients are told must also be {@linkplain LodgedWork lodged}, and within a parent's bookmark.
+ * Nobody takes a child's word either, so the same goes for the decisions that a child is told.
  */
-public final class Gate {
+public final class Gate implements Witnesses {
   private static final int RETRY_MILLIS = 50;
   private static final long NONE = -1;
   private static final long NEVER = Long.MAX_VALUE;
@@ -31,6 +32,7 @@ public final class Gate {
   private final long[] told;
   private final long[] toldBookmarked;
   private long bookmarked;
+  private long witnessed;
   private long cleared = NONE;
   private long askMillis = NEVER;
 
@@ -78,12 +80,37 @@ public final class Gate {
     return isOpen() && unlodged.lastIndex() == NONE && isLodged(log.lodged().workIndex());
   }
 
-  /** A ledger that never had a keeper takes no tags. */
   private boolean isLodged(long index) {
-    Recovery recovery = log.ledger().recovery();
     // Books that await a parent tell a client only that.
-    return (bookmarked >= index || !placesBookmarks || recovery.awaitsParent())
-        && (log.lodged().includes(index) || !(hasKeeper || recovery.protection().hasTurned()));
+    return (bookmarked >= index || !placesBookmarks || log.ledger().recovery().awaitsParent())
+        && isTagged(index);
+  }
+
+  /** Unlike a client, a child waits however long the parents are silent. */
+  @Override
+  public boolean isWitnessed(long index) {
+    return witnessedIndex() >= index && isTagged(index);
+  }
+
+  @Override
+  public boolean isKept(long index) {
+    return log.ledger().recovery().protection().isCovered() && clearedIndex() >= index;
+  }
+
+  /** A ledger that never had a keeper takes no tags. */
+  private boolean isTagged(long index) {
+    return log.lodged().includes(index)
+        || !(hasKeeper || log.ledger().recovery().protection().hasTurned());
+  }
+
+  /** The last entry that this replica, as leader, has seen a parent's bookmark reach. */
+  public long witnessedIndex() {
+    return placesBookmarks ? witnessed : Long.MAX_VALUE;
+  }
+
+  /** At a leader: a parent's bookmark reaches this entry, or an operator's word stands in. */
+  public void witness(long index) {
+    witnessed = Math.max(witnessed, index);
   }
 
   /** As {@link #await}, for what a client is to be told. */

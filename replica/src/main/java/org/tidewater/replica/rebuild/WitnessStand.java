@@ -159,7 +159,7 @@ public final class WitnessStand {
       send(asker, session, session.last);
     } else if (!deposition.hasPage()) {
       read(session, deposition);
-    } else if (mayLeave(session.index)) {
+    } else if (mayLeave(asker, session.index)) {
       Testimony page =
           deposition.isIncomplete()
               ? null
@@ -171,9 +171,14 @@ public final class WitnessStand {
   }
 
   /** A turn's grant may wait for the asker, which is then this ledger's referee. */
-  private boolean mayLeave(long index) {
-    boolean isGated = ledger.recovery().isServing() && ledger.recovery().protection().isInForce();
-    return (isGated ? member.gate().index() : member.confirmation().index()) >= index;
+  private boolean mayLeave(LedgerName asker, long index) {
+    if (!ledger.recovery().isServing() || !ledger.recovery().protection().isInForce()) {
+      return member.confirmation().index() >= index;
+    }
+    // A child would book decisions that its link was holding back. A hub's parent has seen its all.
+    boolean needsWitness = !ledger.config().trusts(asker) && !ledger.config().role().isHub();
+    return member.gate().index() >= index
+        && (!needsWitness || member.gate().witnessedIndex() >= index);
   }
 
   private void send(LedgerName asker, Session session, LinkFrame.Testified page) {
