@@ -76,7 +76,11 @@ public record Dispatch(
       case Command.InEpoch _, Access.Signed _, Access.FromFile _, Approving _, Command.InOrder _ ->
           new Result.Refused(Refusal.FORBIDDEN, Field.NONE);
       case Command.Restrict restrict -> noting(restrict.child(), restrictions.change(restrict));
-      case Command.CloseChild close -> noting(close.child(), restrictions.close(close));
+      case Command.CloseChild close -> {
+        Result result = restrictions.close(close);
+        rebuild.noteClosing(close.child());
+        yield noting(close.child(), result);
+      }
       case Clearing word -> rebuild.clear(word);
       case CorporateAction word ->
           refusals.guard(word, actions.judge(word), () -> actions.apply(word));
@@ -88,8 +92,16 @@ public record Dispatch(
       case Command.Publish change -> publisher.publish(change);
       case Command.MemoryShare share -> context.memory().takeShare(share);
       case Command.RequireTotals rule -> context.requireTotals(rule.required(), rule.revision());
-      case Command.ClearAlarms clear -> context.clearAlarms(clear.revision());
+      case Command.ClearAlarms clear -> clearAlarms(clear);
     };
+  }
+
+  private Result clearAlarms(Command.ClearAlarms clear) {
+    Result result = context.clearAlarms(clear.revision());
+    if (result instanceof Result.Done) {
+      actions.noteDesksTold();
+    }
+    return result;
   }
 
   public boolean isSoAlready(Command.Request request) {
