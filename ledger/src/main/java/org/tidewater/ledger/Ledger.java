@@ -35,6 +35,7 @@ import org.tidewater.ledger.context.Closures;
 import org.tidewater.ledger.context.Levels;
 import org.tidewater.ledger.context.TotalsRule;
 import org.tidewater.ledger.corporate.ActionReader;
+import org.tidewater.ledger.corporate.MarketClaims;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.liquidity.PausePolicies;
@@ -343,6 +344,11 @@ public final class Ledger implements StateMachine {
   @Override
   public ActionReader corporateActions() {
     return parts.actions.reader();
+  }
+
+  @Override
+  public MarketClaims marketClaims() {
+    return parts.actions.claims();
   }
 
   private BalanceSheet.Positions positions(ToLongFunction<LedgerName> sentToChild) {

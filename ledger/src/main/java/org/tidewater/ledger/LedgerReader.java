@@ -28,6 +28,7 @@ import org.tidewater.ledger.context.Closures;
 import org.tidewater.ledger.context.Levels;
 import org.tidewater.ledger.context.TotalsRule;
 import org.tidewater.ledger.corporate.ActionReader;
+import org.tidewater.ledger.corporate.MarketClaims;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.liquidity.PausePolicies;
@@ -204,6 +205,8 @@ public interface LedgerReader {
   PausePolicies pausePolicies();
 
   ActionReader corporateActions();
+
+  MarketClaims marketClaims();
 
   Pauses.WhenAllShort pausesWhenAllShort(@Nullable AccountPath account);
 

@@ -20,7 +20,9 @@ import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.command.Status;
@@ -37,8 +39,10 @@ import org.tidewater.protocol.value.Direction;
 import org.tidewater.protocol.value.Kind;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
+import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.Ticket;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.value.Via;
 
@@ -409,5 +413,25 @@ class DividendRebuildTest extends ActionFixture {
     net.pass(2_000);
     assertThat(dividends()).containsEntry("beta main", 37L);
     assertThat(net.balance("beta", EURO)).isEqualTo(1_037);
+  }
+
+  @Test
+  void aSaleThatIsClaimedAfterALossHasItsMarketClaimAgain() {
+    announce();
+    Order order = Orders.sale(TestNetwork.split(TestNetwork.SHARE, 10), net.in(120_000), 0);
+    var sale =
+        new Command.Instruct(TestNetwork.CLIENT, new Reference("sale"), order, net.drawSecret());
+    Ticket ticket = ((Result.Accepted) net.apply("alpha", sale)).instruction().ticket();
+    passRecordTime();
+    net.instruct("beta", TestNetwork.answer(ticket, Scope.NETWORK, 0));
+    net.pass(3_000);
+    var before = claims("alpha");
+    assertThat(before).hasSize(1);
+
+    rebuild("alpha");
+    assertSettled(claim("alpha", sale));
+
+    assertThat(claims("alpha")).isEqualTo(before);
+    assertThat(claimsOf("alpha", sale.reference())).isEqualTo(before);
   }
 }

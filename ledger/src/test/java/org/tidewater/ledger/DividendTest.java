@@ -32,6 +32,7 @@ import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.view.ActionView;
 import org.tidewater.ledger.view.Alarm;
+import org.tidewater.ledger.view.MarketClaim;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionTerms;
@@ -113,14 +114,16 @@ class DividendTest extends ActionFixture {
     assertThat(purchase.status()).isEqualTo(Status.SETTLED);
     assertThat(dividends()).isEqualTo(Map.of("alpha main", 370L));
     Reference bought = purchase.first.reference();
-    assertThat(net.ledgers.get("beta").corporateActions().claimsOf(SHARE, CLIENT, bought))
-        .containsExactly(new ActionView.MarketClaim(ID, CLIENT, bought, MAIN, 10, 37, false));
-    assertThat(net.ledgers.get("alpha").corporateActions().claims(ID, null))
-        .extracting(ActionView.MarketClaim::owes, ActionView.MarketClaim::amount)
-        .containsExactly(org.assertj.core.api.Assertions.tuple(true, 37L));
+    List<MarketClaim.Share> shares = List.of(new MarketClaim.Share(MAIN, 10, 37));
+    assertThat(claimsOf("beta", bought))
+        .containsExactly(new MarketClaim(ID, CLIENT, bought, false, true, shares));
+    assertThat(claims("alpha"))
+        .extracting(MarketClaim::owes, MarketClaim::shares)
+        .containsExactly(org.assertj.core.api.Assertions.tuple(true, shares));
 
     trade("beta", 10, 100);
-    assertThat(net.ledgers.get("alpha").corporateActions().claims(ID, null)).hasSize(1);
+    assertThat(claims("alpha")).hasSize(1);
+    assertThat(claims("beta")).hasSize(1);
     assertAllPaid();
   }
 

@@ -23,6 +23,7 @@ import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Struck;
 import org.tidewater.protocol.value.HashLock;
 import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -117,7 +118,7 @@ final class WaitingPool {
         status == Status.CANCELLED,
         status == Status.LOST ? new AsLost(order.held(), order.priority(), false) : null,
         timeline(),
-        order.byName() == null ? null : new Match(null, false, false, 0, 0, null),
+        order.byName() == null ? null : new Match(null, false, false, 0, 0, null, Struck.UNKNOWN),
         SettlementDate.NONE);
   }
 
