@@ -33,10 +33,10 @@ import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.fault.Fault;
-import org.tidewater.simulator.world.KeeperMachine;
 import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.layout.TopologyBuilder;
 import org.tidewater.simulator.world.Drive;
+import org.tidewater.simulator.world.KeeperMachine;
 import org.tidewater.simulator.world.SimulatedMachine;
 
 /** A child books nothing that the ledger which decided it could deny after going back in time. */
@@ -223,7 +223,9 @@ class WitnessTest {
     sim.runFor(PAST_THE_DEADLINE_MILLIS);
 
     Health after = sim.health("alice");
-    assertThat(after.refundedLocks()).as("its shares are back").isGreaterThan(before.refundedLocks());
+    assertThat(after.refundedLocks())
+        .as("its shares are back")
+        .isGreaterThan(before.refundedLocks());
     assertThat(after.settledLocks()).as("it was not paid too").isEqualTo(before.settledLocks());
   }
 
@@ -306,7 +308,10 @@ class WitnessTest {
         .toList();
   }
 
-  /** Returns what puts its machines back to this moment, and starts its keeper. One that covered it has lost its run. */
+  /**
+   * Returns what puts its machines back to this moment, and starts its keeper. One that covered it
+   * has lost its run.
+   */
   private Supplier<Fault> prepareBlow(String name) {
     LedgerName ledger = sim.ledger(name);
     Map<SimulatedMachine, Drive.Moment> moments = new HashMap<>();
