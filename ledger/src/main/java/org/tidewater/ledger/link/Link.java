@@ -156,9 +156,13 @@ public final class Link {
   }
 
   public void send(Message message) {
-    outbox.add(message);
+    add(message);
     digest.sent(nameHash, message);
-    // An ordinary settlement is not sent this way. These follow a rebuild, or pay a dividend.
+  }
+
+  /** Only {@link #sendSettled} knows that a settlement is not this ledger's own decision. */
+  private void add(Message message) {
+    outbox.add(message);
     if (message instanceof Message.Settled
         || message instanceof Message.Restated
         || message instanceof Message.OfActions) {
@@ -173,7 +177,7 @@ public final class Link {
 
   /**
    * No later message says what this ledger has decided by itself. It is no state: in books that
-   * have just been loaded, any message may.
+   * have just been loaded, any settlement may.
    */
   public long lastDecision() {
     return lastDecision;
@@ -451,8 +455,7 @@ public final class Link {
     received = in.readLong();
     checksum = acknowledged + received;
     setStalled(in.readBoolean());
-    in.readList(MessageCodec::read).forEach(outbox::add);
+    in.readList(MessageCodec::read).forEach(this::add);
     outbox.closeRun();
-    noteDecision();
   }
 }
