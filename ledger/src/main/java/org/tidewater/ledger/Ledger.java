@@ -23,6 +23,7 @@ import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Pooling;
+import org.tidewater.ledger.command.Premises;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
@@ -198,6 +199,16 @@ public final class Ledger implements StateMachine {
   @Override
   public boolean wasTurnedAway(ClientId client, String digest, long afterRefusal) {
     return parts.reception.wasTurnedAway(client, digest, afterRefusal);
+  }
+
+  @Override
+  public long stampOn(ClientId client, String digest) {
+    return parts.reception.stampOn(client, digest);
+  }
+
+  @Override
+  public int checksumOf(Premises premises) {
+    return parts.reception.checksumOf(premises);
   }
 
   @Override

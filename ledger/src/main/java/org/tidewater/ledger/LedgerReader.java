@@ -16,6 +16,7 @@ import org.tidewater.ledger.command.Allegement;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Premises;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
@@ -121,6 +122,12 @@ public interface LedgerReader {
 
   /** Whether a copy of that request was turned away, later than the refusal of this number. */
   boolean wasTurnedAway(ClientId client, String digest, long afterRefusal);
+
+  /** The latest time of any {@link Command.Stamp} with this digest, or 0. */
+  long stampOn(ClientId client, String digest);
+
+  /** As {@link Command.Provided#seen}. */
+  int checksumOf(Premises premises);
 
   /** Looks at every asset, so it is for metrics. */
   Exposure exposure(long wallMillis);

@@ -177,7 +177,10 @@ final class Parts {
             journal.sections(),
             List.of(context.seals().ticketMarks(), suspense.section(), lostWork.section()),
             rebuild.sections(),
-            List.of(reception.pools().section(), parties.feeds().section()),
+            List.of(
+                reception.pools().section(),
+                parties.feeds().section(),
+                parties.feeds().partsSection()),
             actions.sections())
         .flatMap(List::stream)
         .toList();
@@ -195,6 +198,7 @@ final class Parts {
   private void posted(Account account, Asset asset, long amount, long balance, Cause cause) {
     journal.post(account, asset, amount, balance, cause);
     actions.posted(account, asset, amount, balance, cause);
+    parties.posted();
     if (amount < 0) {
       parties.allocator().debited(asset);
     }

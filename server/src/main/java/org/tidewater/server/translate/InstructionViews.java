@@ -31,6 +31,7 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartList;
 import org.tidewater.ledger.command.PartRule;
+import org.tidewater.ledger.command.Pooling;
 import org.tidewater.ledger.command.Remarks;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Side;
@@ -113,10 +114,13 @@ public final class InstructionViews {
         numbered ? event(instruction) : null,
         moment(instruction.finishedMillis()),
         order instanceof Order.Settle settle ? request(reference, settle) : null,
-        order instanceof Order.Move(var from, var to, var leg)
+        order instanceof Order.Move(var from, var to, var leg, var opening)
             ? MoveRequest.of(reference, from.value(), to.value(), leg.asset(), leg.amount().units())
+                .asOpening(opening)
             : null,
-        order instanceof Order.Issue(var account, var leg) ? supply(reference, account, leg) : null,
+        order instanceof Order.Issue(var account, var leg, var opening)
+            ? supply(reference, account, leg).asOpening(opening)
+            : null,
         order instanceof Order.Redeem(var account, var leg)
             ? supply(reference, account, leg)
             : null,
@@ -137,15 +141,16 @@ public final class InstructionViews {
 
   private static @Nullable Pool pool(String reference, Order.Settle order) {
     Remarks.Pool awaited = order.remarks().pool();
-    PartList list = order.remarks().parts();
+    boolean isGathered = Pooling.isGathered(order);
     List<Pool.Part> parts =
-        list.equals(PartList.NONE)
-            ? null
-            : list.all().stream().map(part -> part(part, order.cash())).toList();
+        isGathered
+            ? order.remarks().parts().all().stream().map(part -> part(part, order.cash())).toList()
+            : List.of();
+    List<Pool.Part> shown = parts.isEmpty() ? null : parts;
     if (awaited != null) {
-      return new Pool(awaited.id().value(), awaited.size(), parts);
+      return new Pool(awaited.id().value(), awaited.size(), shown);
     }
-    return parts == null ? null : new Pool(reference, null, parts);
+    return isGathered ? new Pool(reference, null, shown) : null;
   }
 
   private static Pool.Part part(PartList.Part part, @Nullable Split cash) {
@@ -185,7 +190,9 @@ public final class InstructionViews {
       Leg least = rule.least().rescaled(requireNonNull(order.securities()).asset());
       request.leastPart(least.asset(), least.amount().units());
     }
-    request.whole(rule.isWhole());
+    if (rule.stance() != PartRule.Stance.UNSTATED) {
+      request.whole(rule.isWhole());
+    }
     ByName terms = order.byName();
     if (terms != null) {
       request
