@@ -15,6 +15,7 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Pooling;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Status;
@@ -72,7 +73,8 @@ public record Intake(
   Result instruct(Command.Instruct request) {
     archive.seed(request.entropy());
     Result result = judge(request);
-    if (result instanceof Result.Refused refused) {
+    // A block's refusal is its last message's, and another message may mend the pool.
+    if (result instanceof Result.Refused refused && !Pooling.isGathered(request.order())) {
       refusals.note(request, refused);
     }
     return result;

@@ -35,9 +35,7 @@ import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
-import org.tidewater.protocol.value.Tree;
 import org.tidewater.server.http.connection.Reply;
-import org.tidewater.server.http.read.BookRead;
 import org.tidewater.server.http.read.ReadEndpoints;
 import org.tidewater.server.http.route.Request;
 import org.tidewater.server.http.write.Write;
@@ -58,20 +56,30 @@ public record CorporateEndpoints(Request request, Reply reply) {
     ActionId only = request.parameter("id", ActionId::of);
     ActionId after = request.parameter("cursor", ActionId::of);
     int limit = Math.min(request.pageSize(), MOST_ACTIONS);
-    show(books -> {
-      List<ActionView> found =
-          only != null
-              ? List.of(find(books, only))
-              : books.corporateActions().list(after, limit + 1);
-      long nowMillis = request.caller().replica().agreedMillis();
-      return new CorporateAction.Page(
-          found.stream()
-              .limit(limit)
-              .map(one -> CorporateViews.view(one, viewer(), nowMillis))
-              .toList(),
-          found.size() > limit ? found.get(limit - 1).terms().id().toString() : null,
-          request.consistency());
-    });
+    show(
+        true,
+        books -> {
+          List<ActionView> found =
+              only != null
+                  ? List.of(find(books, only))
+                  : books.corporateActions().list(after, limit + 1);
+          long nowMillis = request.caller().replica().agreedMillis();
+          AccountPath top = viewer().top();
+          Function<ActionId, ActionView.Status> own =
+              top == null ? null : books.corporateActions().statusWithin(top);
+          return new CorporateAction.Page(
+              found.stream()
+                  .limit(limit)
+                  .map(one ->
+                      CorporateViews.view(
+                          one,
+                          own == null ? one.status() : own.apply(one.terms().id()),
+                          viewer(),
+                          nowMillis))
+                  .toList(),
+              found.size() > limit ? found.get(limit - 1).terms().id().toString() : null,
+              request.consistency());
+        });
   }
 
   public void entitlements() {
@@ -80,24 +88,28 @@ public record CorporateEndpoints(Request request, Reply reply) {
         request.caller().confine("account", request.parameter("account", AccountPath::new));
     AccountPath after = request.parameter("cursor", AccountPath::new);
     int limit = Math.min(request.pageSize(), MOST_ROWS);
-    show(books -> {
-      ActionView action = find(books, id);
-      requireSound(books, top, action.terms().security());
-      ActionView.Entitlements page = books.corporateActions().entitlements(id, top, after, limit);
-      if (page == null) {
-        throw action.status() == ActionView.Status.WITHDRAWN
-            ? new ApiException(Refusals.of(Refusal.ACTION_WITHDRAWN, Field.ACTION))
-            : new ApiException(
-                ErrorCode.PERIOD_NOT_KEPT,
-                "id",
-                "positions are kept for 31 days after the payment; a statement shows what was paid");
-      }
-      return new CorporateAction.Entitlements(
-          CorporateViews.terms(action, viewer()),
-          page.rows().stream().map(row -> CorporateViews.view(row, action.terms())).toList(),
-          page.next() == null ? null : page.next().value(),
-          request.consistency());
-    });
+    show(
+        after == null,
+        books -> {
+          ActionView action = find(books, id);
+          requireSound(books, top, action.terms().security());
+          ActionView.Entitlements page =
+              books.corporateActions().entitlements(id, top, after, limit);
+          if (page == null) {
+            throw action.status() == ActionView.Status.WITHDRAWN
+                ? new ApiException(Refusals.of(Refusal.ACTION_WITHDRAWN, Field.ACTION))
+                : new ApiException(
+                    ErrorCode.PERIOD_NOT_KEPT,
+                    "id",
+                    "positions are kept for 31 days after the payment; a statement shows what was paid");
+          }
+          return new CorporateAction.Entitlements(
+              CorporateViews.terms(action, viewer()),
+              action.isUnconfirmed() ? true : null,
+              page.rows().stream().map(row -> CorporateViews.view(row, action.terms())).toList(),
+              page.next() == null ? null : page.next().value(),
+              request.consistency());
+        });
   }
 
   /**
@@ -115,10 +127,7 @@ public record CorporateEndpoints(Request request, Reply reply) {
     }
   }
 
-  /**
-   * A desk sees those of the clients whose events it may read. Claims are only ever added, so the
-   * first page's word from the parent serves for all, and the parent cannot count them.
-   */
+  /** A desk sees those of the clients whose events it may read. */
   public void claims() {
     ActionId id = askedId();
     MarketClaim.Place from = request.parameter("cursor", CorporateEndpoints::placeOf);
@@ -144,11 +153,7 @@ public record CorporateEndpoints(Request request, Reply reply) {
               page.next() == null ? null : cursorOf(page.next()),
               request.consistency());
         };
-    if (from != null && request.consistency() == Consistency.FRESH) {
-      ReadEndpoints.fresh(request.caller(), view, reply, reply::ok);
-    } else {
-      show(view);
-    }
+    show(from == null, view);
   }
 
   private static String cursorOf(MarketClaim.Place next) {
@@ -241,9 +246,17 @@ public record CorporateEndpoints(Request request, Reply reply) {
     Write.submit(request.caller(), new Tried(request.caller().client(), afterRefusal, word), reply);
   }
 
-  private void show(Function<LedgerReader, Object> view) {
-    new BookRead(request.caller(), null, Tree.SECURITIES, null, request.consistency())
-        .run(view, reply, reply::ok);
+  /**
+   * Only the first page of accounts or trades asks the parent, which could otherwise count them.
+   */
+  private void show(boolean asksParent, Function<LedgerReader, Object> view) {
+    if (request.consistency() == Consistency.AS_IT_STANDS) {
+      ReadEndpoints.asItStands(request.caller(), view, reply, reply::ok);
+    } else if (asksParent) {
+      ReadEndpoints.withNotices(request.caller(), view, reply, reply::ok);
+    } else {
+      ReadEndpoints.fresh(request.caller(), view, reply, reply::ok);
+    }
   }
 
   private ActionId askedId() {
