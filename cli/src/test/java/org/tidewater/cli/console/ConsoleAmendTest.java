@@ -114,6 +114,67 @@ class ConsoleAmendTest extends ConsoleFixture {
   }
 
   @Test
+  void aNewSecuritiesAccountDoesNotUndoAColleaguesCashAccount() {
+    fund(ALDER, "theirs/cash");
+    fund(ALDER, "mine/shares");
+    InstructionRequest seen = openAmend(byName("repaid"));
+    colleague.instruct(seen.reallocated().with(InstructionField.CASH_ACCOUNT, "theirs/cash")).join();
+    browser.fill("#instruct", "amount", "77", "securities_account", "mine/shares");
+
+    browser.click("#instruct", "Instruct");
+
+    browser.sees("#instruct .problem", "accounts were changed since you opened");
+    assertThat(stateOf("repaid").instruction())
+        .extracting(InstructionRequest::cashAccount, InstructionRequest::amount)
+        .containsExactly("theirs/cash", "250.00");
+  }
+
+  @Test
+  void norDoesAnotherActionUndoTheirSecuritiesAccount() {
+    fund(ALDER, "turned/main");
+    InstructionRequest seen = openAmend(byName("turned"));
+    colleague
+        .instruct(seen.reallocated().with(InstructionField.SECURITIES_ACCOUNT, "turned/main"))
+        .join();
+    browser.fill("#instruct", "action", "Buy");
+
+    browser.click("#instruct", "Instruct");
+
+    browser.sees("#instruct .problem", "accounts were changed since you opened");
+    browser.fill("#instruct", "action", "Sell");
+    assertThat(amendAmount("turned").instruction())
+        .extracting(InstructionRequest::securitiesAccount)
+        .isEqualTo("turned/main");
+  }
+
+  @Test
+  void changeAccountsDoesNotUndoAnAmendmentOfAnAccount() {
+    fund(ALDER, "amended/main");
+    InstructionRequest sale = byName("overtaken");
+    colleague.instruct(sale).join();
+    show("overtaken");
+    browser.click("#detail", "Change accounts");
+    colleague.instruct(sale.amended().with(InstructionField.CASH_ACCOUNT, "amended/main")).join();
+
+    browser.click("#reallocate", "Change accounts");
+
+    browser.sees("#reallocate .problem", "Close this form");
+    assertThat(stateOf("overtaken").instruction())
+        .extracting(InstructionRequest::cashAccount)
+        .isEqualTo("amended/main");
+  }
+
+  @Test
+  void untickingNeverInPartsTakesItOff() {
+    openAmend(byName("divisible").with(InstructionField.WHOLE, true));
+    browser.find("#instruct [name=whole]").click();
+
+    assertThat(amendAmount("divisible").instruction())
+        .extracting(InstructionRequest::whole)
+        .isEqualTo(false);
+  }
+
+  @Test
   void untickingHoldReleasesIt() {
     openAmend(held("unticked"));
     browser.find("#instruct [name=hold]").click();

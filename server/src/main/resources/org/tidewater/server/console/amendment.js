@@ -15,9 +15,11 @@ const TERMS_OF = {
 
 const numberOf = ({ instruction }) => instruction.amendment ?? 0;
 
-const overtaken = () => new ApiError({
+const accountsVersionOf = ({ instruction }) => instruction.reallocation ?? 0;
+
+const overtaken = (change = 'It was amended') => new ApiError({
   code: 'overtaken',
-  message: 'It was amended since you opened this form, so this amendment was not made. Close the form, and press Amend again to see its terms now.',
+  message: `${change} since you opened this form, so this amendment was not made. Close the form, and press Amend again to see its terms now.`,
 }, [], 409);
 
 export class Amendment {
@@ -49,8 +51,11 @@ export class Amendment {
   async send(typed, terms) {
     const now = await beforeSending(this.#read());
     if (numberOf(now) === numberOf(this.#seen)) {
+      const changed = this.#changedTerms(typed);
+      // Each term that stands for an account comes with those for the cash.
+      if (accountsVersionOf(now) !== accountsVersionOf(this.#seen) && changed.includes('cash_account')) throw overtaken('Its accounts were changed');
       const seen = typed.priority === this.shown.priority ? now.priority_revision : undefined;
-      this.#sent = { typed, terms: this.#over(now, typed, terms), query: { priority_revision: seen } };
+      this.#sent = { typed, terms: this.#over(now, changed, terms), query: { priority_revision: seen } };
     } else if (JSON.stringify(typed) !== JSON.stringify(this.#sent?.typed)) {
       throw overtaken();
     }
@@ -75,10 +80,13 @@ export class Amendment {
     if (this.shown.hold && !this.#sent.typed.hold) this.#release();
   }
 
-  #over({ instruction, priority }, typed, terms) {
-    const changed = Object.keys({ ...this.shown, ...typed })
+  #changedTerms(typed) {
+    return Object.keys({ ...this.shown, ...typed })
       .filter((field) => (typed[field] ?? '') !== (this.shown[field] ?? ''))
       .flatMap((field) => TERMS_OF[field] ?? field);
+  }
+
+  #over({ instruction, priority }, changed, terms) {
     return {
       ...instruction,
       priority,

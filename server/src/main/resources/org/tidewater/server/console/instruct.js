@@ -203,7 +203,8 @@ function request(typed, decimals) {
     common_id: text('common_id'),
     trade_date: text('trade_date'),
     least_part: plain('least_part', text('least_part'), isin, decimals),
-    whole: typed.whole ? true : undefined,
+    // An amendment that says neither keeps what it had.
+    whole: typed.whole || typed.amendment ? Boolean(typed.whole) : undefined,
     allegement: text('allegement'),
     amendment: number('amendment'),
     ticket: text('ticket')?.replace(/\s/g, ''),

@@ -24,6 +24,7 @@ export function offerOversight({ ledger, me, changed }) {
   });
   onSubmit(form, async (typed, action) => {
     if (action === 'actions') return download(`actions-${me.ledger}.csv`, await ledger.file('actions', { from: typed.from, format: 'csv' }));
+    if (revision === undefined) throw new ApiError({ message: 'the rule could not be read, so nothing was sent. Close this form, and open it again.' });
     await ledger.post('approvals/rule', { rule_revision: revision }, ruleOf(typed)).finally(changed);
     dialog.close();
   });
