@@ -29,7 +29,7 @@ The histories first differ when the parent has heard its own parent, and finds l
 | Until the alarms are cleared, as in 0.5.0 | Clearing any alarm then changes what the ledger does |
 | Until the ledger is resumed | That is the runbook's first step. The parent's operator may take far longer to give up old books |
 | The parent says when its books went back | Old books that ran on do not always know, and the time that it sends today also decides what it takes as booked |
-| The child serves nobody until its parent's rebuild has ended, and falls behind only if legs are left unexplained | It seems safe, and would save the second rebuild but not the stop. It needs a new message, a new stage and a model. A child that is absent leaves legs unexplained too, and a parent on 0.5.0 would never say. Not built |
+| The child serves nobody until its parent's rebuild has ended, and falls behind only if legs are left unexplained | It seems safe, and would save the second rebuild but not the stop. It needs a new message, a new stage and a model. A child that is absent leaves legs unexplained too, and a parent on 0.5.0 would never say. The child would also have to answer as one that may have forgotten, so a root would hold attempts for a ruling. Not built |
 
 ## Test
 

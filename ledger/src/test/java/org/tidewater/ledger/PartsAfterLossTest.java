@@ -44,6 +44,9 @@ import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
+import org.tidewater.protocol.message.Message;
+import org.tidewater.ledger.rebuild.Rebuild;
+import org.tidewater.ledger.command.Testimony;
 
 /** Alpha has 100 shares and sells 160 for 801 cents, in parts of 15. Six settle. */
 class PartsAfterLossTest extends LostSpanFixture {
@@ -310,5 +313,35 @@ class PartsAfterLossTest extends LostSpanFixture {
     rebuildTogether(List.of("beta"));
 
     assertThat(beta().partialPolicies().of(MAIN)).isFalse();
+  }
+
+  @Test
+  void eachPartWhoseCashIsLostNeedsARulingOfItsOwnAfterItsClaimIsAnswered() {
+    trade("before");
+    lies.put("M", said -> said.stream().map(PartsAfterLossTest::withoutMemo).toList());
+    rebuildTogether(List.of("C", "bank1", "bank2", "alpha", "beta"));
+
+    int rulingsAfterTheAnswers = 0;
+    for (int round = 0; round < 12; round++) {
+      boolean areAnswered = true;
+      for (String ledger : List.of("alpha", "beta")) {
+        areAnswered &= claim(ledger, sideAt(ledger)) instanceof Result.Accepted;
+      }
+      net.pass(1_000);
+      for (Rebuild.Held held : net.ledgers.get("C").rebuild().held()) {
+        boolean isTaken = net.apply("C", new Clearing.Decide(held.hash(), true)).equals(Result.DONE);
+        rulingsAfterTheAnswers += isTaken && areAnswered ? 1 : 0;
+      }
+      net.pass(1_000);
+    }
+
+    assertThat(rulingsAfterTheAnswers).isPositive();
+    assertBothHave(Status.PARTLY_SETTLED, SIX);
+  }
+
+  private static Testimony.Item withoutMemo(Testimony.Item item) {
+    return item instanceof Testimony.Decided(long position, Message.Decided trade)
+        ? new Testimony.Decided(position, new Message.Decided(trade.attempt(), trade.secret()))
+        : item;
   }
 }
