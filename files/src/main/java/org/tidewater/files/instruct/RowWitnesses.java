@@ -2,6 +2,7 @@ package org.tidewater.files.instruct;
 
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.util.regex.Pattern;
+import org.tidewater.files.csv.CsvHeader;
 import org.tidewater.files.csv.CsvRow;
 
 /** What all of a file's rows together show about whether their cells are in place. */
@@ -14,8 +15,8 @@ final class RowWitnesses {
   private boolean countsUp = true;
 
   /** {@code serialPosition} is that of a column that tells the rows apart, or -1. */
-  void note(ColumnLayout layout, CsvRecord row, int serialPosition) {
-    leavesCellsOut |= row.getFieldCount() < layout.header().width();
+  void note(CsvHeader header, CsvRecord row, int serialPosition) {
+    leavesCellsOut |= row.getFieldCount() < header.width();
     String cell = serialPosition < 0 ? "" : CsvRow.text(row, serialPosition);
     countsUp = countsUp && SERIAL.matcher(cell).matches();
     if (countsUp) {

@@ -1,13 +1,16 @@
 package org.tidewater.files.iso;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Consistency;
@@ -94,8 +97,8 @@ public final class Sese024 {
   }
 
   /**
-   * Answers each instruction of a file that was refused whole. One with no fault of its own is not
-   * rejected, since another file may have brought it already.
+   * Answers each instruction of a file that was refused whole. One with a message that has no fault
+   * is not rejected, since another file may have brought it already.
    */
   public static void writeMalformed(Writer out, FileException refusal) {
     Map<String, List<Problem>> faults = new LinkedHashMap<>();
@@ -104,6 +107,15 @@ public final class Sese024 {
       String reference = refusal.references().getOrDefault(problem.row(), "");
       faults.computeIfAbsent(reference, _ -> new ArrayList<>()).add(problem);
     }
+    Set<String> alsoSound = new HashSet<>();
+    Set<Long> faulty = refusal.problems().stream().map(Problem::row).collect(toSet());
+    refusal
+        .references()
+        .forEach((row, reference) -> {
+          if (!faulty.contains(row)) {
+            alsoSound.add(reference);
+          }
+        });
     String elsewhere = "not carried out, for a fault in its file: " + refusal.problems().getFirst();
     faults.forEach((reference, own) ->
         advice(
@@ -112,8 +124,11 @@ public final class Sese024 {
             () -> {
               if (own.isEmpty()) {
                 ownStatus(out, "RTRY", elsewhere);
+              } else if (alsoSound.contains(reference)) {
+                ownStatus(out, "RTRY", "not carried out: " + own.getFirst());
+              } else {
+                own.forEach(problem -> fault(out, problem));
               }
-              own.forEach(problem -> fault(out, problem));
             }));
   }
 
@@ -176,9 +191,9 @@ public final class Sese024 {
       out.status(
           path + "/PdgCxl",
           OTHER,
-          state.matching() == null
-              ? "it is cancelled if this attempt fails"
-              : "it is cancelled once the counterparty agrees");
+          state.needsConsentToCancel()
+              ? "it is cancelled once the counterparty agrees"
+              : "it is cancelled if this attempt fails");
     } else if (Boolean.TRUE.equals(state.counterpartyCancelRequested()) && !hasSettled(state)) {
       out.put(path + "/CxlReqd/AddtlRsnInf", "the counterparty asks to cancel");
     } else {

@@ -3,6 +3,7 @@ package org.tidewater.ledger.archive;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Access;
+import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
@@ -14,6 +15,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.tape.Compact;
 import org.tidewater.protocol.value.ActionTerms;
+import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.PartyName;
@@ -124,6 +126,11 @@ public record Subject(int kind, String owner, String text) {
   /** A reference as that of a pool's part. It has a note, and no refusals. */
   public static Subject part(ClientId client, Reference reference) {
     return new Subject(43, client.value(), reference.composed());
+  }
+
+  /** It has a note, and no refusals. */
+  public static Subject opening(AccountPath account, Asset asset) {
+    return new Subject(81, account.value(), asset.code());
   }
 
   /** One client's market claims on an action are numbered from 0. Each is a note. */

@@ -15,8 +15,10 @@ import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Pooling;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.instruction.Footprint;
 import org.tidewater.ledger.instruction.HoldState;
@@ -71,7 +73,8 @@ public record Intake(
   Result instruct(Command.Instruct request) {
     archive.seed(request.entropy());
     Result result = judge(request);
-    if (result instanceof Result.Refused refused) {
+    // A block's refusal is its last message's, and another message may mend the pool.
+    if (result instanceof Result.Refused refused && !Pooling.isGathered(request.order())) {
       refusals.note(request, refused);
     }
     return result;
@@ -79,7 +82,12 @@ public record Intake(
 
   private Result judge(Command.Instruct request) {
     Result answer = references.answerUnvetted(request);
-    if (answer != null) {
+    if (answer instanceof Result.Accepted(Instruction earlier, _)
+        && earlier.status() == Status.LOST
+        && !(request.order() instanceof Order.Settle)) {
+      // Callers take any answer to a move but a refusal for its booking.
+      return new Result.Refused(Refusal.APPROVAL_LOST, Field.REFERENCE);
+    } else if (answer != null) {
       return answer;
     }
     Refusal full = whyFull(archive.trim(context.limits().keptInstructions() - footprint.weight()));
@@ -178,13 +186,14 @@ public record Intake(
         book.debit(ResolvedLeg.of(book.get(move.from()), move.leg()), cause);
         book.credit(ResolvedLeg.of(book.get(move.to()), move.leg()), cause);
       }
-      case Order.Issue(AccountPath account, Leg leg) ->
+      case Order.Issue(AccountPath account, Leg leg, _) ->
           book.credit(
               ResolvedLeg.of(book.get(account), leg), Cause.local(Cause.Kind.ISSUE, request));
       case Order.Redeem(AccountPath account, Leg leg) ->
           book.debit(
               ResolvedLeg.of(book.get(account), leg), Cause.local(Cause.Kind.REDEEM, request));
     }
+    new Openings(book, archive).note(request.order());
     return archive.addDone(request.client(), request.reference(), request.order());
   }
 }
