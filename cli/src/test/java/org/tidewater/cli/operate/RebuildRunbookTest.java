@@ -182,7 +182,7 @@ class RebuildRunbookTest {
         .containsPattern("sold +settled")
         .contains("1 accepted, 1 with nothing to claim");
     assertThat(follow("disaster", "Claim")).contains("sent before");
-    assertThat(tidewater("claim friday.csv" + RESTORED_DESK))
+    assertThat(tidewater("claim friday.csv --certain" + RESTORED_DESK))
         .containsPattern("bought-later +settled")
         .containsPattern("never-bought +lost");
     assertThat(live.fail(PAID + "10m --claim")).contains("not from now");

@@ -260,9 +260,9 @@ public enum Endpoint {
     return switch (this) {
       case INSTRUCT -> List.of(Wire.AFTER_REFUSAL, "priority_revision");
       case INSTRUCT_BATCH -> List.of(Wire.AFTER_REFUSAL);
-      case CLAIM, CLAIM_BATCH -> List.of(Wire.AFTER_REFUSAL, Wire.CERTAIN);
+      case CLAIM, CLAIM_BATCH -> List.of(Wire.CERTAIN, Wire.AFTER_REFUSAL);
       case CLAIM_FILE ->
-          Stream.concat(UPLOAD.parameters().stream(), Stream.of(Wire.CERTAIN)).toList();
+          Stream.concat(Stream.of(Wire.CERTAIN), UPLOAD.parameters().stream()).toList();
       case ADD_CARD, ADD_CARDS, REVOKE_CARDS, ROTATE_CARD, RETIRE_CARDS ->
           List.of(Wire.AFTER_REFUSAL);
       case MOVE_BATCH, ISSUE_BATCH, REDEEM_BATCH -> List.of(Wire.AFTER);
