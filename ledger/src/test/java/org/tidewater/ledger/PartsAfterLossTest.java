@@ -37,16 +37,16 @@ import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.command.Testimony;
 import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.posting.JournalLines;
 import org.tidewater.ledger.posting.Postings;
+import org.tidewater.ledger.rebuild.Rebuild;
+import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
-import org.tidewater.protocol.message.Message;
-import org.tidewater.ledger.rebuild.Rebuild;
-import org.tidewater.ledger.command.Testimony;
 
 /** Alpha has 100 shares and sells 160 for 801 cents, in parts of 15. Six settle. */
 class PartsAfterLossTest extends LostSpanFixture {
@@ -329,7 +329,8 @@ class PartsAfterLossTest extends LostSpanFixture {
       }
       net.pass(1_000);
       for (Rebuild.Held held : net.ledgers.get("C").rebuild().held()) {
-        boolean isTaken = net.apply("C", new Clearing.Decide(held.hash(), true)).equals(Result.DONE);
+        boolean isTaken =
+            net.apply("C", new Clearing.Decide(held.hash(), true)).equals(Result.DONE);
         rulingsAfterTheAnswers += isTaken && areAnswered ? 1 : 0;
       }
       net.pass(1_000);
