@@ -118,7 +118,9 @@ class ConsoleAmendTest extends ConsoleFixture {
     fund(ALDER, "theirs/cash");
     fund(ALDER, "mine/shares");
     InstructionRequest seen = openAmend(byName("repaid"));
-    colleague.instruct(seen.reallocated().with(InstructionField.CASH_ACCOUNT, "theirs/cash")).join();
+    colleague
+        .instruct(seen.reallocated().with(InstructionField.CASH_ACCOUNT, "theirs/cash"))
+        .join();
     browser.fill("#instruct", "amount", "77", "securities_account", "mine/shares");
 
     browser.click("#instruct", "Instruct");
