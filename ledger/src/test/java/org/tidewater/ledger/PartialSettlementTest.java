@@ -5,6 +5,7 @@ import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -134,19 +135,96 @@ class PartialSettlementTest extends NamedDesks {
   }
 
   @Test
+  void soDoesOneThatOfferedPartsAndWasFundedBeforeTheOtherSideWasReleased() {
+    allow("alpha", "beta");
+    Handle sale = shortSale().send();
+    Handle purchase = itsPurchase().held().send();
+    pass(5);
+    net.fund("alpha", SHARE, 600);
+    pass(15);
+
+    hold(purchase, false);
+    pass(5);
+
+    assertAll(Status.SETTLED, sale, purchase);
+    assertThat(List.of(sale, purchase)).allMatch(side -> side.now().parts() == null);
+  }
+
+  /** Its 1,000,000 pay for six parts of 160,000, as 1,119,999 would. */
+  @Test
   void aBuyerSplitsOnlyOnceItCouldFinishPaying() {
     allow("alpha", "beta");
     Handle sale = sale().shares(1_000).cents(1_600_000).leastPart(100).send();
     Handle purchase = purchase().shares(1_000).cents(1_600_000).leastPart(100).send();
     pass(6);
-    net.expect("beta", EURO, 599_999);
+    net.expect("beta", EURO, 480_000);
     pass(6);
     assertThat(purchase.now().parts()).isNull();
+    assertThat(net.balance("beta", EURO)).isEqualTo(1_000_000);
 
     net.expect("beta", EURO, 1);
     pass(4);
 
     assertParts(100, 6, 600, 960_000, sale, purchase);
+  }
+
+  /** It buys for 1,600,000 in two parts. Each pair of balances funds the same parts. */
+  @ParameterizedTest
+  @CsvSource({"1200000, 399999, 400000", "700000, 899999, 900000"})
+  void nothingThatABuyerSendsShowsMoreThanHowManyPartsItCanPay(long expects, long one, long other) {
+    assertThat(hopsOfABuyerWith(one, expects)).isEqualTo(hopsOfABuyerWith(other, expects));
+  }
+
+  private static List<List<Object>> hopsOfABuyerWith(long cents, long expects) {
+    PartialSettlementTest run = new PartialSettlementTest();
+    run.allow("alpha", "beta");
+    run.net.apply("beta", new Command.Open(OTHER));
+    run.net.submit("beta", new Order.Move(MAIN, OTHER, new Leg(EURO, new Amount(1_000_000 - cents))));
+    run.net.expect("beta", EURO, expects);
+    List<List<Object>> hops = new ArrayList<>();
+    run.net.tamper =
+        hop -> {
+          hops.add(List.of(run.net.nowMillis, hop.from(), hop.to(), hop.message()));
+          return hop.message();
+        };
+    run.sale().shares(1_000).cents(1_600_000).leastPart(500).send();
+    run.purchase().shares(1_000).cents(1_600_000).leastPart(500).send();
+    run.net.assertEverythingEnds();
+    return hops;
+  }
+
+  @Test
+  void aFirstPartPausesIfACreditHasComeWhileTheWholeWasShort() {
+    allow("alpha");
+    Handle sale = shortSale().send();
+    itsPurchase().send();
+    pass(5);
+    net.fund("alpha", SHARE, 1);
+
+    allow("beta");
+    while (sale.now().parts() == null && !sale.status().isFinal()) {
+      net.pass(10);
+    }
+
+    assertThat(sale.now().parts().settled()).isEmpty();
+    assertThat(sale.now().standing().pausedUntilMillis()).isGreaterThan(net.nowMillis);
+  }
+
+  @Test
+  @ExpectedToFail(value = "parts-show-blocks", withExceptions = AssertionError.class)
+  void aShortSellerCannotTellWhichOfItsBuyersIsABlock() {
+    allow("alpha", "beta");
+    net.apply("beta", new Command.Open(OTHER));
+    Handle toOne = shortSale().id("one").send();
+    Handle toBlock = shortSale().id("block").send();
+    itsPurchase().id("one").send();
+    itsPurchase()
+        .id("block")
+        .with(draft -> draft.shares = Orders.spread(SHARE, List.of(MAIN, OTHER), 800))
+        .send();
+    pass(12);
+
+    assertThat(toBlock.now().parts() == null).isEqualTo(toOne.now().parts() == null);
   }
 
   @ParameterizedTest

@@ -251,6 +251,35 @@ class ReallocationTest extends NamedDesks {
     assertThat(sale.status()).isEqualTo(Status.PENDING);
   }
 
+  @Test
+  void aDetourThroughAnotherEmptyAccountDoesNotShedThePause() {
+    Handle sale = shortSale();
+    purchase().send();
+    talk();
+    net.fund("alpha", SHARE, 1);
+    net.pass(10);
+    AccountPath detour = new AccountPath("detour");
+    net.apply("alpha", new Command.Open(detour));
+
+    assertTaken(reallocate(sale, 1, on(SHARE, 10, detour), split(EURO, 10_000)));
+    assertTaken(reallocate(sale, 2, split(SHARE, 10), split(EURO, 10_000)));
+
+    assertThat(sale.now().standing().pausedUntilMillis()).isGreaterThan(net.nowMillis);
+  }
+
+  @Test
+  void aDeskIsNotToldThatTheLedgerHasHadNoCredit() {
+    Orders.giveADesk(net, "alpha");
+    net.pass(10);
+    Handle sale = shortSale();
+    purchase().send();
+    talk();
+
+    assertTaken(reallocate(sale, 1, split(SHARE, 10), split(EURO, 10_000)));
+
+    assertThat(sale.now().standing().pausedUntilMillis()).isGreaterThan(net.nowMillis);
+  }
+
   private Handle shortSale() {
     return sale().with(draft -> draft.shares = on(SHARE, 10, empty)).send();
   }

@@ -4,6 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
+import java.util.stream.Stream;
+import org.tidewater.protocol.value.Tree;
+import org.tidewater.ledger.context.RecordDates;
 import org.tidewater.ledger.attempt.AttemptRow.Giving;
 import org.tidewater.ledger.attempt.Backoff;
 import org.tidewater.ledger.config.Branch;
@@ -121,6 +124,9 @@ public final class Readiness {
     if (row.priority() == 0 || !row.has(OUT)) {
       return Timers.NEVER;
     }
+    if (awaitsARecord(row)) {
+      row.noteStall(context.nowMillis());
+    }
     long lookMillis = row.phase() == Phase.ASKING ? look(row) : Timers.NEVER;
     if (row.claim() != Claim.NONE && row.claim() != Claim.KEPT) {
       return lookMillis;
@@ -153,16 +159,28 @@ public final class Readiness {
     return Math.max(Math.max(sinceMillis + patienceMillis(), answerMillis), excusedMillis(row));
   }
 
-  /** Until when a queue or a stall on its own route may be why it has no answer. */
-  private long excusedMillis(InstructionRow row) {
-    if (!isWatched(row)) {
-      return 0;
+  /** Whether a venue would refund its securities until a record time has been recorded. */
+  private boolean awaitsARecord(InstructionRow row) {
+    RecordDates dates = context.recordDates();
+    if (!dates.hasAny()) {
+      return false;
     }
+    long cutoffMillis = context.nowMillis() + context.ladder().furthestCutoffMillis();
+    return Stream.of(OUT, IN)
+        .anyMatch(leg ->
+            row.has(leg)
+                && row.tree(leg) == Tree.SECURITIES
+                && !dates.admits(row.asset(leg), cutoffMillis));
+  }
+
+  /** Until when a record time, or a queue or a stall on its route, may be why it has no answer. */
+  private long excusedMillis(InstructionRow row) {
     // A counterparty may rest that long after a stall.
-    long afterStallMillis =
-        Math.max(row.stalledMillis(), stalledMillis(row))
-            + Backoff.LONGEST_MILLIS
-            + 2 * marginMillis();
+    long restMillis = Backoff.LONGEST_MILLIS + 2 * marginMillis();
+    if (!isWatched(row)) {
+      return row.priority() > 0 && row.stalledMillis() != 0 ? row.stalledMillis() + restMillis : 0;
+    }
+    long afterStallMillis = Math.max(row.stalledMillis(), stalledMillis(row)) + restMillis;
     long lagMillis =
         row.scope().isInternal()
             ? lag.inHouse().millis(row.scope().stepsUp())

@@ -555,6 +555,7 @@ public final class InstructionRow extends Claimant implements Party, LegsRow, Da
     return earlier == null ? get(INSTRUCTED) : earlier.replacedMillis();
   }
 
+  @Override
   public long firstInstructedMillis() {
     return get(INSTRUCTED);
   }

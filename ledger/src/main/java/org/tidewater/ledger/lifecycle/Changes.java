@@ -94,10 +94,14 @@ public record Changes(
    */
   public void reallocate(InstructionRow row, Order.Settle next, @Nullable Subtree unapproved) {
     revocations.placeHolds(row);
-    if (!Objects.equals(row.order().gives(), next.gives())) {
-      allocator.leaveForOtherAccounts(row);
+    boolean othersPay = !Objects.equals(row.order().gives(), next.gives());
+    if (othersPay) {
+      allocator.leave(row);
     }
     dues.restate(row, () -> row.restate(next, book));
+    if (othersPay) {
+      allocator.restaked(row);
+    }
     if (unapproved != null) {
       row.setHold(row.hold().awaitingApproval(unapproved));
     } else if (row.isWilling()) {

@@ -261,25 +261,11 @@ public final class Allocator {
   }
 
   /**
-   * As {@link #leave}, before other accounts take over its stake. That funds it as a move would, so
-   * it owes its pause, unless no credit has come while it was short: there is then none to point
-   * to.
+   * One that has {@linkplain #leave left} now has another stake: other accounts, or only a part.
+   * That may cover it as a credit would.
    */
-  public void leaveForOtherAccounts(Claimant one) {
-    leave(one);
-    one.forgetPlace(
-        one.owesPause()
-            && (one.pauseEndMillis() != 0
-                || context.recentCredits().latestMillis(one.leg().asset()) >= one.joinedMillis()));
-  }
-
-  /** Before its stake shrinks to a part. If it is covered then, no credit has done that. */
-  public void needsLess(Claimant one) {
-    boolean wasShort = one.claim() == Claim.WAITING;
-    leave(one);
-    if (wasShort) {
-      one.forgivePause();
-    }
+  public void restaked(Claimant one) {
+    one.forgetPlace(one.owesPause() && pauses().isStillOwed(one, one.stake(book)));
   }
 
   /** One that left while it owed a pause takes its place again. */

@@ -48,6 +48,8 @@ public abstract class Claimant extends Row {
   /** It may change only while the instruction has no claim. */
   public abstract int priority();
 
+  public abstract long firstInstructedMillis();
+
   public abstract Deadline deadline();
 
   /** Its deadline, or the first cut-off after that moment if that may stop it sooner. */
@@ -158,10 +160,6 @@ public abstract class Claimant extends Row {
   final void forgetPlace(boolean owesPause) {
     set(SHARE, 0);
     set(OWES_PAUSE, owesPause);
-  }
-
-  final void forgivePause() {
-    set(OWES_PAUSE, false);
   }
 
   /** How often it has put its next attempt off for a moment. */

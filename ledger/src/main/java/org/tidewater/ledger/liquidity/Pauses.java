@@ -96,10 +96,8 @@ public final class Pauses {
       return earlierMillis;
     }
     Leg leg = one.leg();
-    if (mostMillis == 0
-        || (payoutMillis == 0
-            && !context.recentCredits().couldPointToACredit(leg)
-            && !isNewsToAnybody(one, stake))) {
+    boolean pointsToACredit = payoutMillis != 0 || context.recentCredits().couldPointToACredit(leg);
+    if (mostMillis == 0 || !couldTellAnybody(one, stake, pointsToACredit)) {
       return nowMillis;
     }
     long waitMillis =
@@ -126,12 +124,23 @@ public final class Pauses {
   }
 
   /**
-   * Skipping a pause says that the whole ledger was short. That is news to a fund's custodian,
-   * which sees only the institution, and to a desk that sees the trade go. Any desk may be the
-   * other side of an internal trade.
+   * Whether one that was short still pauses once its stake has changed. Any credit since it was
+   * instructed counts, since every control gives it a new place in its line.
    */
-  private boolean isNewsToAnybody(Claimant one, ResolvedLeg stake) {
-    if (context.config().isFund()) {
+  boolean isStillOwed(Claimant one, ResolvedLeg stake) {
+    long creditMillis = context.recentCredits().latestMillis(stake.asset());
+    return one.pauseEndMillis() != 0
+        || couldTellAnybody(one, stake, creditMillis >= one.firstInstructedMillis());
+  }
+
+  /**
+   * The one test for skipping a pause. With no credit to point to, skipping it still says that the
+   * whole ledger was short, or had no credit. That is news to a fund's custodian, which sees only
+   * the institution, and to a desk that sees the trade go. Any desk may be the other side of an
+   * internal trade.
+   */
+  private boolean couldTellAnybody(Claimant one, ResolvedLeg stake, boolean pointsToACredit) {
+    if (pointsToACredit || context.config().isFund()) {
       return true;
     }
     return !desks.isEmpty()

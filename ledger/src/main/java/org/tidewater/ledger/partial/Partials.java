@@ -128,7 +128,7 @@ public final class Partials {
     if (dueMillis(row) <= context.nowMillis() && mayOfferNow(row)) {
       naming.offerParts(row, leastPartOf(row));
     }
-    if (!row.isDivided() || row.isInParts() || stepOf(row) == 0) {
+    if (!awaitsFirstPart(row) || !couldFinishPaying(row)) {
       return false;
     }
     // Rule 1: the first part waits until the whole has no record left.
@@ -138,7 +138,8 @@ public final class Partials {
 
   /** When one that waits should be reviewed, or {@link Timers#NEVER}. */
   public long nextLookMillis(InstructionRow row) {
-    long dueMillis = dueMillis(row);
+    long dueMillis =
+        awaitsFirstPart(row) && row.claim() == Claim.WAITING ? row.joinedMillis() : dueMillis(row);
     long nowMillis = context.nowMillis();
     if (dueMillis > nowMillis) {
       return dueMillis;
@@ -148,7 +149,14 @@ public final class Partials {
         + Math.clamp(spanMillis / LOOKS_A_WAIT, SOONEST_LOOK_MILLIS, LATEST_LOOK_MILLIS);
   }
 
-  /** From when it would offer parts, because it has been asked or has stayed short. */
+  private static boolean awaitsFirstPart(InstructionRow row) {
+    return row.isDivided() && !row.isInParts() && stepOf(row) != 0;
+  }
+
+  /**
+   * From when it would offer parts. One that has been asked first tries the whole for as long as a
+   * short one waits, since the other side may have been funded after its offer.
+   */
   private long dueMillis(InstructionRow row) {
     // The last answer of a match wakes nobody, so one that awaits it keeps the time too.
     if (policies.isEmpty()
@@ -156,11 +164,12 @@ public final class Partials {
         || row.division().own() != null) {
       return Timers.NEVER;
     }
-    boolean isAsked = row.division().theirs() != null;
-    if (!(isAsked || row.claim() == Claim.WAITING) || !maySplit(row)) {
+    boolean isShort = row.claim() == Claim.WAITING;
+    boolean isAskedAndUnanswered = row.division().theirs() != null && row.askedMillis() != 0;
+    if (!(isShort || isAskedAndUnanswered) || !maySplit(row)) {
       return Timers.NEVER;
     }
-    return isAsked ? row.instructedMillis() : row.joinedMillis() + SHORT_FOR_MILLIS;
+    return (isShort ? row.joinedMillis() : row.askedMillis()) + SHORT_FOR_MILLIS;
   }
 
   private boolean maySplit(InstructionRow row) {
@@ -194,14 +203,21 @@ public final class Partials {
     return row.pairing() == Pairing.MATCHED
         && !row.isBlocked()
         && row.claim() != Claim.PAUSED
-        && naming.mayOfferParts(row)
-        && (row.securities() == OUT || couldFinishPaying(row));
+        && naming.mayOfferParts(row);
   }
 
-  /** A hopeless purchase would otherwise drain the cash that its account works with. */
+  /**
+   * A hopeless purchase would otherwise drain the cash that its account works with. The balance
+   * counts as the most that pays for as many parts, so that no finer figure shows.
+   */
   private boolean couldFinishPaying(InstructionRow row) {
+    if (row.securities() == OUT) {
+      return true;
+    }
     Account account = book.account(row.firstAccount(OUT));
-    long lacks = row.units(OUT) - account.balance(row.asset(OUT));
+    long partCash = startOf(row, stepOf(row)).nextCashUnits();
+    long balance = Math.min(account.balance(row.asset(OUT)), row.units(OUT));
+    long lacks = row.units(OUT) - balance - (partCash - 1 - balance % partCash);
     if (lacks > 0) {
       dues.countAll();
     }
@@ -235,8 +251,9 @@ public final class Partials {
 
   /** Rule 2: nothing takes it back to the whole. */
   public void begin(InstructionRow row) {
-    allocator.needsLess(row);
+    allocator.leave(row);
     takeNextPart(row, startOf(row, stepOf(row)));
+    allocator.restaked(row);
   }
 
   private static Progress startOf(InstructionRow row, long step) {

@@ -1,0 +1,43 @@
+package org.tidewater.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.ledger.TestNetwork.EURO;
+import static org.tidewater.ledger.TestNetwork.SHARE;
+import static org.tidewater.ledger.TestNetwork.split;
+
+import org.tidewater.protocol.value.Scope;
+import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Status;
+
+class RecordTimePriorityTest extends ActionFixture {
+  @Test
+  void aPurchaseKeepsItsCashWhileItWaitsForARecordTime() {
+    announce();
+    passUntil(recordMillis - 9_000);
+    Handle sale = net.sell("alpha", 10, 1_000);
+    Handle urgent = net.instruct("beta", Orders.purchase(split(EURO, 1_000), sale, 9));
+    net.pass(500);
+    Handle receipt = net.expect("gamma", EURO, 900);
+    Handle routine = net.instruct("beta", Orders.payment(split(EURO, 900), receipt, 0));
+    passUntil(recordMillis + 10_000);
+
+    assertThat(urgent.status()).isEqualTo(Status.SETTLED);
+    assertThat(routine.status()).isEqualTo(Status.SHORT);
+  }
+
+  @Test
+  void aSaleKeepsItsSharesFromAnotherThatWaitsWithIt() {
+    announce();
+    passUntil(recordMillis - 9_000);
+    Handle urgent = net.instruct("alpha", Orders.sale(split(SHARE, 100), net.in(60_000), 9));
+    net.instruct("beta", TestNetwork.answer(urgent.ticket(), Scope.NETWORK, 0));
+    passUntil(recordMillis - 100);
+    Handle routine = net.sell("alpha", 100, 100);
+    net.buy("gamma", routine);
+    passUntil(recordMillis + 10_000);
+
+    assertThat(urgent.status()).isEqualTo(Status.SETTLED);
+    assertThat(routine.status()).isEqualTo(Status.SHORT);
+  }
+}
