@@ -27,6 +27,7 @@ import org.tidewater.api.json.Outcome;
 import org.tidewater.api.json.ProcessFigures;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.SupplyRequest;
+import org.tidewater.api.json.Wire;
 import tools.jackson.databind.ObjectReader;
 
 /**
@@ -123,6 +124,11 @@ public final class LedgerClient implements AutoCloseable {
    */
   public CompletableFuture<Receipt> claim(InstructionRequest old) {
     return post("claims", old, RECEIPT);
+  }
+
+  /** The same, with your word that no other instruction settled under its ticket or common id. */
+  public CompletableFuture<Receipt> claimAsCertain(InstructionRequest old) {
+    return post(new Query("claims").with(Wire.CERTAIN, true).toString(), old, RECEIPT);
   }
 
   public CompletableFuture<List<ItemResult<Receipt>>> claim(List<InstructionRequest> old) {
