@@ -3,6 +3,7 @@ package org.tidewater.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
+import org.tidewater.ledger.command.Subtree;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
@@ -135,6 +136,41 @@ class BusinessDaysTest extends NamedDesks {
         .returns(SettlementDate.ofDay(FRIDAY), Match.Agreed::date);
     assertThat(net.balance("beta", SHARE)).isEqualTo(1_001);
     assertNothingIsLeft();
+  }
+
+  @Test
+  void aSaleInPartsThatLacksItsRestFailsForThatThoughItsNextPartIsCovered() {
+    for (String ledger : List.of("alpha", "beta")) {
+      net.apply(ledger, new Command.SetPartials(Subtree.WHOLE, true, Revision.ANY));
+    }
+    Handle sale = on(FRIDAY, sale()).shares(1_600).leastPart(300).send();
+    Handle purchase = on(FRIDAY, purchase()).shares(1_600).leastPart(300).send();
+    net.pass(10_000);
+    assertThat(sale.now().parts().quantity()).isEqualTo(900);
+    hold(purchase, true);
+    net.fund("alpha", SHARE, 200);
+    goPast(FRIDAY, 16);
+
+    assertThat(fails("alpha")).containsExactly("0 OWN_SECURITIES");
+  }
+
+  @Test
+  void aPauseIsDrawnAgainIfTheDayClosesBeforeItsEnd() {
+    AccountPath empty = new AccountPath("empty");
+    net.apply("alpha", new Command.Open(empty));
+    net.fund("alpha", SHARE, 1);
+    Handle sale =
+        on(FRIDAY, sale()).with(draft -> draft.shares = Orders.spread(SHARE, List.of(empty), 10)).send();
+    on(FRIDAY, purchase()).with(draft -> draft.until = new Deadline(at(FRIDAY, 15))).send();
+    talkLater();
+    net.tickAt(at(FRIDAY, 9) - 60_000);
+    net.submit("alpha", new Order.Move(TestNetwork.MAIN, empty, new Leg(SHARE, new Amount(10))));
+    assertThat(sale.now().standing().pausedUntilMillis()).isGreaterThan(at(FRIDAY, 9));
+
+    publish(10);
+    net.pass(59_000);
+
+    assertAll(Status.SETTLED, sale);
   }
 
   @Test

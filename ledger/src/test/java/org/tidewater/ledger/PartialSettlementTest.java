@@ -5,6 +5,7 @@ import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
+import org.tidewater.ledger.config.Limit;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import java.util.ArrayList;
 import java.util.List;
@@ -208,6 +209,37 @@ class PartialSettlementTest extends NamedDesks {
 
     assertThat(sale.now().parts().settled()).isEmpty();
     assertThat(sale.now().standing().pausedUntilMillis()).isGreaterThan(net.nowMillis);
+  }
+
+  @Test
+  void aBuyerThatLacksOnlyItsSmallLastPartAndExpectsNothingPaysForNone() {
+    allow("alpha", "beta");
+    sale().shares(1_000).cents(1_100_000).leastPart(300).send();
+    purchase().shares(1_000).cents(1_100_000).leastPart(300).send();
+    pass(10);
+
+    assertThat(net.balance("beta", EURO)).isEqualTo(1_000_000);
+  }
+
+  @Test
+  void partsLeaveRoomForTheMoveThatFundsThem() {
+    net.apply("alpha", new Command.Open(OTHER));
+    net.apply("alpha", new Command.RaiseLimit(Limit.MEMORY_MIB, 1));
+    List<Handle> sales = new ArrayList<>();
+    while (net.ledgers.get("alpha").usedBytes() < 600_000) {
+      long shares = 100_000 + sales.size();
+      sales.add(sale().shares(shares).cents(20_000).leastPart(50_000).send());
+      purchase().shares(shares).cents(20_000).leastPart(50_000).send();
+      net.pass(10);
+      net.acknowledgeAll();
+    }
+    allow("alpha", "beta");
+    pass(15);
+    net.acknowledgeAll();
+
+    assertThat(sales).anyMatch(sale -> sale.now().parts() != null);
+    assertThat(net.submit("alpha", new Order.Move(MAIN, OTHER, new Leg(SHARE, new Amount(1)))))
+        .isInstanceOf(Result.Accepted.class);
   }
 
   @Test

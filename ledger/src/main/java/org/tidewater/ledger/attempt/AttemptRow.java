@@ -40,6 +40,7 @@ public interface AttemptRow extends Fields {
     private static final Field DECOY = LAYOUT.flag();
     private static final Field TAGGED = LAYOUT.flag();
     private static final Field HAS_BID = LAYOUT.flag();
+    private static final Field WITHDRAWS = LAYOUT.flag();
     private static final Field GIVING_CUTOFF = LAYOUT.moment();
     private static final Field FAILURES = LAYOUT.sideBits(8);
     private static final Field GETTING_CUTOFF = LAYOUT.moment();
@@ -167,6 +168,15 @@ public interface AttemptRow extends Fields {
   /** When it last knew of a stall, as from a lock that came back only after its cut-off; or 0. */
   default long stalledMillis() {
     return get(At.STALLED);
+  }
+
+  default void setWithdraws(boolean does) {
+    set(At.WITHDRAWS, does);
+  }
+
+  /** Whether it has asked for its latest EXPECT to end. */
+  default boolean withdraws() {
+    return is(At.WITHDRAWS);
   }
 
   default void noteStall(long millis) {

@@ -53,6 +53,7 @@ public final class Attempts<P extends Party> {
     row.dropTag();
     row.setTagged(tag.isPresent());
     row.become(Getting.EXPECTING);
+    row.setWithdraws(false);
     sponsor.expects(row);
     if (tag.isPresent()) {
       bid(row, tag);
@@ -86,6 +87,10 @@ public final class Attempts<P extends Party> {
       case Message.Settled posting -> onSettled(row, posting.direction());
       case Message.Refunded refund -> onRefunded(row, refund.direction());
       case Message.Gone _ -> {
+        if (!row.withdraws()) {
+          // Its own route takes no work, which says nothing of its counterparty.
+          row.noteStall(context.nowMillis());
+        }
         row.become(Getting.OPEN);
         sponsor.answered(row);
         backOff(row);
@@ -262,6 +267,7 @@ public final class Attempts<P extends Party> {
 
   public void withdraw(P row) {
     if (row.getting() == Getting.EXPECTING) {
+      row.setWithdraws(true);
       send(row, new Message.Withdraw(row.tree(IN), hash(row)));
     }
   }

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.calendar;
 
+import org.tidewater.ledger.book.ResolvedLeg;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -360,11 +361,18 @@ public final class Days {
       return FailCause.UNMATCHED;
     } else if (row.isHeld()) {
       return FailCause.HOLD;
-    } else if (row.has(Direction.OUT)
-        && (row.phase() == Phase.SHORT || !row.stake(book).isCovered())) {
+    } else if (row.has(Direction.OUT) && (row.phase() == Phase.SHORT || !coversTheRest(row))) {
       return row.tree(Direction.OUT) == Tree.CASH ? FailCause.OWN_CASH : FailCause.OWN_SECURITIES;
     }
     return FailCause.OTHER_SIDE;
+  }
+
+  /** The stake of one in parts is only its next part. */
+  private boolean coversTheRest(InstructionRow row) {
+    ResolvedLeg stake = row.stake(book);
+    return row.isInParts()
+        ? stake.account(0).balance(stake.asset()) >= row.remaining(Direction.OUT)
+        : stake.isCovered();
   }
 
   private static @Nullable Leg legIn(Tree tree, InstructionRow row) {
@@ -401,6 +409,8 @@ public final class Days {
       if (order.level() > 0 && opensMillis != row.notBeforeMillis()) {
         timers.set(row, Timers.NEVER);
         row.setTimes(opensMillis, row.deadline());
+        timers.set(row, context.nowMillis());
+      } else if (row.phase() == Phase.PAUSED) {
         timers.set(row, context.nowMillis());
       }
     }

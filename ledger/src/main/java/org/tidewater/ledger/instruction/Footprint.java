@@ -51,13 +51,13 @@ public final class Footprint {
   /**
    * Its row, objects, indexes and dues, and a place in a line. A block has objects for each share,
    * and terms so long that the collector may round them up to twice their size. One in parts keeps
-   * each.
+   * each, and has that room from its offer.
    */
   private static int heapBytes(InstructionRow row) {
     return 1_400
         + 1_150 * (row.weight() - 1)
         + 3 * row.details().storedBytes()
-        + (row.isInParts() ? 2_000 : 0);
+        + (row.isInParts() || row.division().own() != null ? 2_000 : 0);
   }
 
   /** What it takes besides to keep its funds from lower priorities. */

@@ -48,6 +48,7 @@ final class InstructionCodec {
   /** Beside the cause of its last fail: {@link EarlierVersions} follow. */
   private static final int HAS_EARLIER = 0x80;
 
+  private static final int WITHDRAWS = 0x80;
   private static final int DECOY = 0x40;
   private static final int TAGGED = 0x20;
   private static final int AWAITS_CLAIM = 0x04;
@@ -80,7 +81,8 @@ final class InstructionCodec {
     out.writeByte(row.failures()).writeLong(row.restsUntilMillis()).writeLong(row.timerMillis());
     row.hold().write(out);
     out.writeByte(
-        (row.isDecoy() ? DECOY : 0)
+        (row.withdraws() ? WITHDRAWS : 0)
+            | (row.isDecoy() ? DECOY : 0)
             | (row.isTagged() ? TAGGED : 0)
             | (row.awaitsClaim() ? AWAITS_CLAIM : 0)
             | (row.predatesLoss() ? PREDATES_LOSS : 0)
@@ -126,6 +128,7 @@ final class InstructionCodec {
     row.setHold(HoldState.read(in));
     int stops = in.readByte();
     row.setShadowed((stops & 1) == 1);
+    row.setWithdraws((stops & WITHDRAWS) != 0);
     row.setDecoy((stops & DECOY) != 0);
     row.setTagged((stops & TAGGED) != 0);
     row.setAwaitsClaim((stops & AWAITS_CLAIM) != 0);

@@ -176,6 +176,10 @@ public final class Pauses {
         Math.max(coverMillis, leastMillis), Math.min(spareMillis / MOST_PARTS, MOST_MILLIS));
   }
 
+  boolean endsInTime(Claimant one) {
+    return one.pauseEndMillis() <= context.nowMillis() + spareMillis(one);
+  }
+
   /** How long the pauses of others may hold this one back. */
   long mostMillisAheadOf(Claimant rival) {
     return spareMillis(rival) / MOST_PARTS;

@@ -318,11 +318,15 @@ final class Review {
         return false;
       }
       Claimant one = claimants.at(longest.slot);
-      long endMillis = mostMillis == 0 ? 0 : nowMillis + pauses.draw(mostMillis);
-      lines.refile(one, one.stake(book), () -> one.setPauseEnd(endMillis));
+      shortenPause(one, mostMillis);
       claimants.wake(one.slot());
     }
     return true;
+  }
+
+  void shortenPause(Claimant one, long mostMillis) {
+    long endMillis = mostMillis == 0 ? 0 : context.nowMillis() + pauses.draw(mostMillis);
+    lines.refile(one, one.stake(book), () -> one.setPauseEnd(endMillis));
   }
 
   void runTimers() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
+import org.tidewater.ledger.command.PartRule;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.admission.StartGate;
@@ -126,7 +127,7 @@ public final class Partials {
   /** For one that is open and has no lock. Returns whether it is to {@link #begin} now. */
   public boolean review(InstructionRow row) {
     if (dueMillis(row) <= context.nowMillis() && mayOfferNow(row)) {
-      naming.offerParts(row, leastPartOf(row));
+      dues.restate(row, () -> naming.offerParts(row, leastPartOf(row)));
     }
     if (!awaitsFirstPart(row) || !couldFinishPaying(row)) {
       return false;
@@ -198,12 +199,16 @@ public final class Partials {
         row.asset(row.securities()), new Amount(Math.max(row.order().leastPart(), worthACent)));
   }
 
-  /** One that is in a pause says nothing, or its note would point to the credit that funded it. */
+  /**
+   * One that is in a pause says nothing, or its note would point to the credit that funded it. Like
+   * accounts, parts take memory for long, and must leave room for the moves that fund them.
+   */
   private boolean mayOfferNow(InstructionRow row) {
     return row.pairing() == Pairing.MATCHED
         && !row.isBlocked()
         && row.claim() != Claim.PAUSED
-        && naming.mayOfferParts(row);
+        && naming.mayOfferParts(row)
+        && context.memory().hasRoomForAccount();
   }
 
   /**
@@ -215,9 +220,16 @@ public final class Partials {
       return true;
     }
     Account account = book.account(row.firstAccount(OUT));
-    long partCash = startOf(row, stepOf(row)).nextCashUnits();
-    long balance = Math.min(account.balance(row.asset(OUT)), row.units(OUT));
-    long lacks = row.units(OUT) - balance - (partCash - 1 - balance % partCash);
+    long balance = account.balance(row.asset(OUT));
+    long quantity = row.units(row.securities());
+    long step = stepOf(row);
+    long upTo = 0;
+    long cost = 0;
+    while (cost <= balance && upTo < quantity) {
+      upTo += Math.min(step, quantity - upTo);
+      cost = PartRule.shareOf(row.units(OUT), upTo, quantity);
+    }
+    long lacks = cost <= balance ? 0 : row.units(OUT) - (cost - 1);
     if (lacks > 0) {
       dues.countAll();
     }

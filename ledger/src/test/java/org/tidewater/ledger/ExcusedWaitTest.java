@@ -5,12 +5,16 @@ import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
 
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.protocol.value.Scope;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Status;
 
-class RecordTimePriorityTest extends ActionFixture {
+/** A trade keeps its funds through a wait that is not its counterparty's doing. */
+class ExcusedWaitTest extends ActionFixture {
   @Test
   void aPurchaseKeepsItsCashWhileItWaitsForARecordTime() {
     announce();
@@ -36,6 +40,25 @@ class RecordTimePriorityTest extends ActionFixture {
     Handle routine = net.sell("alpha", 100, 100);
     net.buy("gamma", routine);
     passUntil(recordMillis + 10_000);
+
+    assertThat(urgent.status()).isEqualTo(Status.SETTLED);
+    assertThat(routine.status()).isEqualTo(Status.SHORT);
+  }
+
+  @Test
+  void aSaleKeepsItsSharesWhileItsLedgerIsSuspended() {
+    LedgerName alpha = new LedgerName("alpha");
+    net.apply("cust1", new Command.Restrict(alpha, true, Revision.ANY));
+    net.apply("bank1", new Command.Restrict(alpha, true, Revision.ANY));
+    Handle urgent = net.instruct("alpha", Orders.sale(split(SHARE, 100), net.in(60_000), 9));
+    net.instruct("beta", TestNetwork.answer(urgent.ticket(), Scope.NETWORK, 0));
+    net.pass(12_000);
+    net.restoreTwin("alpha");
+    net.apply("cust1", new Command.Restrict(alpha, false, Revision.ANY));
+    net.apply("bank1", new Command.Restrict(alpha, false, Revision.ANY));
+    Handle routine = net.sell("alpha", 100, 100);
+    net.buy("gamma", routine);
+    net.pass(10_000);
 
     assertThat(urgent.status()).isEqualTo(Status.SETTLED);
     assertThat(routine.status()).isEqualTo(Status.SHORT);
