@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.FileReport;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
@@ -62,6 +63,9 @@ public final class DocumentText {
   }
 
   static String verdict(ApiError error) {
+    if (error.code() == ErrorCode.AWAITING_APPROVAL) {
+      return "waits";
+    }
     return error.isInDoubt() ? "in doubt" : error.retry() ? "not taken, send again" : "refused";
   }
 

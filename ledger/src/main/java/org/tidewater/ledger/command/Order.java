@@ -184,25 +184,20 @@ public sealed interface Order {
       return with(copy -> copy.remarks = other);
     }
 
-    /** As an amendment of that order, whose description and refusal of parts stand by default. */
+    /**
+     * As a later version of that order, whose description and refusal of parts stand by default,
+     * and whose pooled messages still lead to it.
+     */
     public Settle amending(Settle earlier) {
-      boolean staysWhole =
-          earlier.remarks.partRule().isWhole() && remarks.partRule().equals(PartRule.USUAL);
-      Settle described = describedAs(earlier);
-      return staysWhole
-          ? described.remarked(described.remarks.splitting(new PartRule(null, true)))
-          : described;
-    }
-
-    private Settle describedAs(Settle earlier) {
-      boolean hasSameShares =
-          Objects.equals(securities, earlier.securities) && Objects.equals(cash, earlier.cash);
-      return remarks.description().isEmpty()
-          ? remarked(
-              remarks.described(
-                  earlier.remarks.description(),
-                  hasSameShares ? earlier.remarks.parts() : PartList.NONE))
-          : this;
+      Remarks before = earlier.remarks;
+      Remarks described =
+          remarks.described(
+              remarks.description().isEmpty() ? before.description() : remarks.description(),
+              before.parts().after(earlier, this));
+      return remarked(
+          before.partRule().isWhole() && remarks.partRule().equals(PartRule.USUAL)
+              ? described.splitting(new PartRule(null, true))
+              : described);
     }
 
     public Settle withDeadline(Deadline other) {
@@ -422,19 +417,42 @@ public sealed interface Order {
     }
   }
 
-  /** Between two of this ledger's own accounts, at once. */
-  record Move(AccountPath from, AccountPath to, Leg leg) implements Order {
+  /**
+   * Between two of this ledger's own accounts, at once.
+   *
+   * @param opening whether it books an opening position, which each account gets once for an asset
+   */
+  record Move(AccountPath from, AccountPath to, Leg leg, boolean opening) implements Order {
+    public Move(AccountPath from, AccountPath to, Leg leg) {
+      this(from, to, leg, false);
+    }
+
     @Override
     public Move rescaled(UnaryOperator<Asset> scale) {
-      return new Move(from, to, leg.rescaled(scale.apply(leg.asset())));
+      return new Move(from, to, leg.rescaled(scale.apply(leg.asset())), opening);
+    }
+
+    /** A position that 0.6.0 booked is not marked as one. */
+    @Override
+    public Move simplified() {
+      return new Move(from, to, leg).rescaled(Asset::inWholeUnits);
     }
   }
 
-  /** At a root: creates value in one of its own accounts. */
-  record Issue(AccountPath account, Leg leg) implements Order {
+  /** At a root: creates value in one of its own accounts. {@code opening} is as for a move. */
+  record Issue(AccountPath account, Leg leg, boolean opening) implements Order {
+    public Issue(AccountPath account, Leg leg) {
+      this(account, leg, false);
+    }
+
     @Override
     public Issue rescaled(UnaryOperator<Asset> scale) {
-      return new Issue(account, leg.rescaled(scale.apply(leg.asset())));
+      return new Issue(account, leg.rescaled(scale.apply(leg.asset())), opening);
+    }
+
+    @Override
+    public Issue simplified() {
+      return new Issue(account, leg).rescaled(Asset::inWholeUnits);
     }
   }
 

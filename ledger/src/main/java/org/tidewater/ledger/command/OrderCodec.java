@@ -27,6 +27,9 @@ public final class OrderCodec {
   /** A level above the first, and then the order as it would be at the first. */
   private static final int LATER_LEVEL = 8;
 
+  private static final int OPENING_MOVE = 9;
+  private static final int OPENING_ISSUE = 10;
+
   private static final int SETTLE = 0x80;
   private static final int HASH_BYTES = 4 * Long.BYTES;
 
@@ -60,6 +63,7 @@ public final class OrderCodec {
     private static final int ENDS_WITH_ITS_DAY = 4;
     private static final int REMARKS = 8;
     private static final int REALLOCATED = 0x10;
+    private static final int ALLOWS_PARTS = 0x20;
     private static final int LEAST_PART = 0x40;
     private static final int WHOLE = 0x80;
 
@@ -76,7 +80,7 @@ public final class OrderCodec {
                   | (remarks.isOnlyTerms() ? 0 : REMARKS)
                   | (remarks.reallocation().number() == 0 ? 0 : REALLOCATED)
                   | (remarks.partRule().least() == null ? 0 : LEAST_PART)
-                  | (remarks.partRule().isWhole() ? WHOLE : 0)
+                  | flagOf(remarks.partRule().stance())
                   | (endsWithItsDay ? ENDS_WITH_ITS_DAY : 0));
       if (level > 0) {
         date.write(out);
@@ -99,12 +103,24 @@ public final class OrderCodec {
       }
     }
 
+    private static int flagOf(PartRule.Stance stance) {
+      return switch (stance) {
+        case UNSTATED -> 0;
+        case ALLOWS -> ALLOWS_PARTS;
+        case WHOLE -> WHOLE;
+      };
+    }
+
     private static Remarks readRemarks(int flags, ByteReader in) {
       Remarks remarks = readAllButPartRule(flags, in);
-      return has(flags, LEAST_PART | WHOLE)
-          ? remarks.splitting(
-              new PartRule(has(flags, LEAST_PART) ? Leg.read(in) : null, has(flags, WHOLE)))
-          : remarks;
+      if (!has(flags, LEAST_PART | WHOLE | ALLOWS_PARTS)) {
+        return remarks;
+      }
+      Leg least = has(flags, LEAST_PART) ? Leg.read(in) : null;
+      return remarks.splitting(
+          has(flags, ALLOWS_PARTS)
+              ? new PartRule(least, PartRule.Stance.ALLOWS)
+              : new PartRule(least, has(flags, WHOLE)));
     }
 
     private static Remarks readAllButPartRule(int flags, ByteReader in) {
@@ -137,10 +153,12 @@ public final class OrderCodec {
     switch (order) {
       case Order.Settle settle -> write(settle, true, out);
       case Order.Move move -> {
-        Compact.writeText(move.from().value(), out.writeByte(MOVE));
+        Compact.writeText(move.from().value(), out.writeByte(move.opening() ? OPENING_MOVE : MOVE));
         write(move.to(), move.leg(), out);
       }
-      case Order.Issue issue -> write(issue.account(), issue.leg(), out.writeByte(ISSUE));
+      case Order.Issue issue ->
+          write(
+              issue.account(), issue.leg(), out.writeByte(issue.opening() ? OPENING_ISSUE : ISSUE));
       case Order.Redeem redeem -> write(redeem.account(), redeem.leg(), out.writeByte(REDEEM));
     }
   }
@@ -258,8 +276,10 @@ public final class OrderCodec {
   public static Order read(ByteReader in, Abridgement abridgement) {
     int first = in.readByte();
     return switch (first) {
-      case MOVE -> new Order.Move(readAccount(in), readAccount(in), readLeg(in));
-      case ISSUE -> new Order.Issue(readAccount(in), readLeg(in));
+      case MOVE, OPENING_MOVE ->
+          new Order.Move(readAccount(in), readAccount(in), readLeg(in), first == OPENING_MOVE);
+      case ISSUE, OPENING_ISSUE ->
+          new Order.Issue(readAccount(in), readLeg(in), first == OPENING_ISSUE);
       case REDEEM -> new Order.Redeem(readAccount(in), readLeg(in));
       case LATER_LEVEL -> readSettle(in.readByte(), in.readByte(), in, abridgement);
       default ->

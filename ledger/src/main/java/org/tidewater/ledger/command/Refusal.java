@@ -12,6 +12,11 @@ public enum Refusal {
   ASSET_NOT_HELD_HERE("this ledger is not in that asset's tree"),
   NOT_A_ROOT("only the root of an asset's tree issues and redeems it"),
   INSUFFICIENT_BALANCE("the account's unlocked balance is too small"),
+  APPROVAL_LOST(
+      "this waited for approval in books that were lost, and is not booked; use a new reference"),
+  POSITION_BOOKED("this opening position has been booked under another reference or client"),
+  POSITION_CONFLICT(
+      "the account has had another opening position in this asset, or holds some; use a move"),
   TOO_LARGE("the amount in issue would not fit in 63 bits"),
   REFERENCE_CONFLICT("this reference is in use for a different instruction"),
   UNKNOWN_REFERENCE("no instruction has this reference"),
@@ -286,7 +291,8 @@ public enum Refusal {
 
   /**
    * Whether the ledger remembers it, so that no copy of the request can act. An instruction's is
-   * not needed if every copy must be refused anyway. Any other order has one answer for good.
+   * not needed if every copy must be refused anyway, but a pooled message's depends on the others.
+   * Any other order has one answer for good.
    */
   public boolean usesUpReferenceOf(Order order) {
     return switch (this) {
@@ -312,7 +318,7 @@ public enum Refusal {
           OTHER_TAKER,
           TAKER_UNNAMED,
           OWN_TICKET ->
-          !(order instanceof Order.Settle);
+          !(order instanceof Order.Settle) || Pooling.poolOf(order) != null;
       default -> !putsOff();
     };
   }

@@ -20,6 +20,7 @@ import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.instruction.BriefOrders;
 import org.tidewater.ledger.instruction.HoldState;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.Phase;
@@ -74,6 +75,7 @@ public final class InstructionViews {
   private final Days days;
   private final Naming naming;
   private final Revocations revocations;
+  private final BriefOrders orders = new BriefOrders();
 
   public InstructionViews(
       Context context,
@@ -107,12 +109,15 @@ public final class InstructionViews {
    */
   static Wait waitOf(InstructionRow row, long nowMillis, Predicate<InstructionRow> isCovered) {
     Wait wait = waitOf(row, nowMillis);
-    boolean isAsking =
-        switch (row.phase()) {
-          case ASKING, RESTING -> row.has(OUT) && row.giving() == Giving.OPEN;
-          default -> false;
-        };
-    return isAsking && row.isOpen() && !isCovered.test(row) ? shortOf(row) : wait;
+    return isAsking(row) && !isCovered.test(row) ? shortOf(row) : wait;
+  }
+
+  /** Whether its status goes by its account's balance, with nothing to wake it as that changes. */
+  public static boolean isAsking(InstructionRow row) {
+    return switch (row.phase()) {
+      case ASKING, RESTING -> row.has(OUT) && row.giving() == Giving.OPEN && row.isOpen();
+      default -> false;
+    };
   }
 
   /** A date opens for a crowd at a pace, so the clock can be ahead of the phase. */
@@ -157,7 +162,7 @@ public final class InstructionViews {
   }
 
   public Instruction of(InstructionRow row, Abridgement abridgement) {
-    Order.Settle order = row.order(abridgement);
+    Order.Settle order = orders.of(row, abridgement);
     // An abridged block's accounts are not visited.
     Wait wait =
         order.weight() < row.weight()

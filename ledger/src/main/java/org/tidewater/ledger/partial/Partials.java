@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
-import org.tidewater.ledger.command.PartRule;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.admission.StartGate;
@@ -16,6 +15,7 @@ import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartRule;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.context.Context;
@@ -173,16 +173,18 @@ public final class Partials {
     return (isShort ? row.joinedMillis() : row.askedMillis()) + SHORT_FOR_MILLIS;
   }
 
+  /** Such an instruction stays whole, whatever it said. */
+  public boolean predatesParts(InstructionRow row) {
+    return row.number() <= lastOldNumber;
+  }
+
   private boolean maySplit(InstructionRow row) {
-    if (row.kind() != Kind.TRADE
-        || row.number() <= lastOldNumber
-        || !isOn(row, OUT)
-        || !isOn(row, IN)) {
+    if (row.kind() != Kind.TRADE || predatesParts(row) || !isOn(row, OUT) || !isOn(row, IN)) {
       return false;
     }
     Order.Settle order = row.order();
     PartOffer theirs = row.division().theirs();
-    return !order.remarks().partRule().isWhole()
+    return !order.remarks().refusesParts()
         && order.leastPart() != 0
         && (theirs == null || unitsOf(theirs, row) != 0)
         && leastPartOf(row).amount().units() < row.units(row.securities());

@@ -30,6 +30,7 @@ import org.tidewater.ledger.context.Sweeps;
 import org.tidewater.ledger.corporate.CorporateActions;
 import org.tidewater.ledger.corporate.OwnInstructions;
 import org.tidewater.ledger.feed.Feeds;
+import org.tidewater.ledger.feed.Recheck;
 import org.tidewater.ledger.funding.InstructionClaimants;
 import org.tidewater.ledger.funding.Readiness;
 import org.tidewater.ledger.gazette.Publisher;
@@ -112,6 +113,7 @@ public final class Parties {
   private final Revocations revocations;
   private final Naming naming;
   private final Partials partials;
+  private final InstructionViews views;
   private final OpenWorkLister openWork;
   private final Sponsorship sponsorship;
   private final Arrivals arrivals;
@@ -122,6 +124,7 @@ public final class Parties {
   private final LostWork lostWork;
   private final Precautions precautions;
   private final Feeds feeds;
+  private final Recheck recheck;
   private final CorporateActions actions;
 
   public Parties(
@@ -191,8 +194,7 @@ public final class Parties {
     rescaling =
         new Rescaling(
             context, book, table, timers, dues, allocator, naming.matching(), driver, byScale);
-    InstructionViews views =
-        new InstructionViews(context, book, parents, days, naming, revocations);
+    views = new InstructionViews(context, book, parents, days, naming, revocations);
     openWork = new OpenWorkLister(book, table, views, naming, revocations);
 
     // From its arrival to its outcome.
@@ -242,6 +244,7 @@ public final class Parties {
             traces,
             driver,
             sweeps.newSweep());
+    recheck = new Recheck(sweeps.newSweep(), slot -> recheck(table.at(slot)));
     precautions = new Precautions(context, archive, credentials, allocator, partials, lostWork);
     arrivals =
         new Arrivals(
@@ -299,7 +302,8 @@ public final class Parties {
         new Amendments(table, days, naming, revocations, arrivals, departures, driver, refusals);
     Reallocations reallocations = new Reallocations(table, changes, partials.policies());
     References references =
-        new References(context, archive, table, views, refusals, amendments, reallocations);
+        new References(
+            context, archive, table, views, refusals, amendments, reallocations, partials);
     Vetting vetting =
         new Vetting(
             context, book, archive, credentials, table, footprint, parents, pacer, days, naming);
@@ -404,19 +408,41 @@ public final class Parties {
     }
   }
 
+  /** Only these two kinds of view depend on more than the instruction's own row. */
+  private void recheck(InstructionRow row) {
+    if (InstructionViews.isAsking(row) || (row.isByName() && !row.isMatched())) {
+      touch(row);
+    }
+  }
+
+  /** Some account's balance has changed. */
+  public void posted() {
+    if (feeds.isOn()) {
+      recheck.owe();
+    }
+  }
+
   private final class FeedsBooks implements Feeds.Books {
     @Override
     public @Nullable Instruction lookUp(ClientId client, Reference reference, Abridgement how) {
-      Instruction found =
-          table.find(client, reference) == null ? null : reception.lookUp(client, reference, how);
-      return found == null
+      InstructionRow row = table.find(client, reference);
+      // Unlike a look-up's, a brief view of a block must show whether it is short.
+      return row == null
           ? null
-          : reception.withNearMiss(client, found, credentials.subtreeOf(client));
+          : views.withNearMiss(
+              views.of(row, row.reference(), row.order(how), views.waitOf(row)),
+              row,
+              credentials.subtreeOf(client));
     }
 
     @Override
     public void touch(int party) {
       Parties.this.touch(table.at(party));
+    }
+
+    @Override
+    public void touchAllSoon() {
+      recheck.owe();
     }
 
     @Override
@@ -555,6 +581,7 @@ public final class Parties {
 
   public void endEntry() {
     timers.endEntry();
+    recheck.run(context.nowMillis());
     feeds.endEntry();
   }
 
@@ -563,7 +590,9 @@ public final class Parties {
         Math.min(
             Math.min(timers.nextMillis(), naming.matching().nextTimerMillis()),
             Math.min(gate.nextTimerMillis(), sweeps.nextTimerMillis())),
-        Math.min(allocator.nextTimerMillis(), readiness.nextTimerMillis()));
+        Math.min(
+            Math.min(allocator.nextTimerMillis(), readiness.nextTimerMillis()),
+            recheck.nextTimerMillis()));
   }
 
   public List<Section> sections() {
@@ -579,6 +608,7 @@ public final class Parties {
     sections.addAll(naming.sections());
     sections.add(guesses.section());
     sections.add(heardDates.section());
+    sections.add(recheck.section());
     sections.addAll(partials.sections());
     return sections;
   }
