@@ -3,7 +3,6 @@ package org.tidewater.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
-import org.tidewater.ledger.command.Subtree;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +30,7 @@ import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Schedule;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.fail.Fail;
 import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
@@ -160,7 +160,9 @@ class BusinessDaysTest extends NamedDesks {
     net.apply("alpha", new Command.Open(empty));
     net.fund("alpha", SHARE, 1);
     Handle sale =
-        on(FRIDAY, sale()).with(draft -> draft.shares = Orders.spread(SHARE, List.of(empty), 10)).send();
+        on(FRIDAY, sale())
+            .with(draft -> draft.shares = Orders.spread(SHARE, List.of(empty), 10))
+            .send();
     on(FRIDAY, purchase()).with(draft -> draft.until = new Deadline(at(FRIDAY, 15))).send();
     talkLater();
     net.tickAt(at(FRIDAY, 9) - 60_000);

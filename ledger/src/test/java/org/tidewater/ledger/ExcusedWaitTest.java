@@ -5,13 +5,13 @@ import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
 
-import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.ledger.command.Revision;
-import org.tidewater.ledger.command.Command;
-import org.tidewater.protocol.value.Scope;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Scope;
 
 /** A trade keeps its funds through a wait that is not its counterparty's doing. */
 class ExcusedWaitTest extends ActionFixture {

@@ -5,8 +5,6 @@ import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
-import org.tidewater.ledger.config.Limit;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.TestNetwork.Hop;
 import org.tidewater.ledger.command.AccountPath;
@@ -29,6 +28,7 @@ import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Rules;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.Amount;
@@ -180,7 +180,8 @@ class PartialSettlementTest extends NamedDesks {
     PartialSettlementTest run = new PartialSettlementTest();
     run.allow("alpha", "beta");
     run.net.apply("beta", new Command.Open(OTHER));
-    run.net.submit("beta", new Order.Move(MAIN, OTHER, new Leg(EURO, new Amount(1_000_000 - cents))));
+    run.net.submit(
+        "beta", new Order.Move(MAIN, OTHER, new Leg(EURO, new Amount(1_000_000 - cents))));
     run.net.expect("beta", EURO, expects);
     List<List<Object>> hops = new ArrayList<>();
     run.net.tamper =

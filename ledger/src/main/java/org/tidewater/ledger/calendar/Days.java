@@ -1,12 +1,12 @@
 package org.tidewater.ledger.calendar;
 
-import org.tidewater.ledger.book.ResolvedLeg;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.book.ResolvedLeg;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.FailCause;
 import org.tidewater.ledger.command.Match;

@@ -5,12 +5,11 @@ import static org.tidewater.protocol.value.Direction.IN;
 import static org.tidewater.protocol.value.Direction.OUT;
 
 import java.util.stream.Stream;
-import org.tidewater.protocol.value.Tree;
-import org.tidewater.ledger.context.RecordDates;
 import org.tidewater.ledger.attempt.AttemptRow.Giving;
 import org.tidewater.ledger.attempt.Backoff;
 import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.context.RecordDates;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.Phase;
 import org.tidewater.ledger.link.Lag;
@@ -18,6 +17,7 @@ import org.tidewater.ledger.liquidity.Allocator;
 import org.tidewater.ledger.liquidity.Claim;
 import org.tidewater.ledger.liquidity.Patience;
 import org.tidewater.ledger.table.Timers;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 

@@ -206,7 +206,9 @@ public final class Allocator {
     leave(one);
   }
 
-  /** Ends a pause or a reservation whose time is up. A pause may first have to fit a new cut-off. */
+  /**
+   * Ends a pause or a reservation whose time is up. A pause may first have to fit a new cut-off.
+   */
   public void runTimer(Claimant one, boolean isUnanswered) {
     if (one.claim() == Claim.PAUSED && !pauses().endsInTime(one)) {
       review.shortenPause(one, pauses().mostMillisAheadOf(one));
