@@ -228,7 +228,7 @@ class PartialSettlementTest extends NamedDesks {
     net.apply("alpha", new Command.RaiseLimit(Limit.MEMORY_MIB, 1));
     List<Handle> sales = new ArrayList<>();
     while (net.ledgers.get("alpha").usedBytes() < 600_000) {
-      long shares = 100_000 + sales.size();
+      long shares = 100_000L + sales.size();
       sales.add(sale().shares(shares).cents(20_000).leastPart(50_000).send());
       purchase().shares(shares).cents(20_000).leastPart(50_000).send();
       net.pass(10);
