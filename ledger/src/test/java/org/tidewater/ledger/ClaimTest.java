@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -246,6 +247,19 @@ class ClaimTest extends LostSpanFixture {
 
     assertThat(claim(typo)).extracting("reason").isEqualTo(Refusal.UNKNOWN_ACCOUNT);
     assertSettled(claim(correction));
+  }
+
+  @Test
+  @ExpectedToFail(value = "claim-changes-approved-accounts", withExceptions = AssertionError.class)
+  void underFourEyesItsMakerAloneCannotChooseOtherAccounts() {
+    Order.Settle order = order(Side.RECEIVE, MAIN).withTicket(alphasTicket());
+    Command.Instruct purchase = instruct("one", order);
+    lose("beta");
+    send(new Approving.SetRule(FOUR_EYES, Revision.ANY));
+
+    var _ = claim(purchase.with(order(Side.RECEIVE, OTHER).withTicket(order.ticket())));
+
+    assertThat(beta().rebuild().suspense().size()).isEqualTo(2);
   }
 
   @Test

@@ -112,6 +112,21 @@ class RebuildClosedChildTest extends RebuildFixture {
     assertThat(trade("direct", 40, 400).status()).isEqualTo(Status.SETTLED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anyChildCountsAsExcusedUntilAnOperatorResumesOrSuspendsIt(boolean suspends) {
+    LedgerName child = new LedgerName("direct");
+    rebuild("M", "direct");
+    hear("M", "direct");
+    net.restoreTwin("M");
+    assertThat(net.ledgers.get("M").closures().isExcused(child)).isTrue();
+
+    net.apply("M", new Command.Restrict(child, suspends, Revision.ANY));
+
+    assertThat(net.ledgers.get("M").closures().isExcused(child)).isFalse();
+    assertThat(net.ledgers.get("M").closures().isSuspended(child)).isEqualTo(suspends);
+  }
+
   private Handle openAcrossALoss() {
     net.pass(6_000);
     Handle sale = net.sell("beta", 10, 100);

@@ -229,8 +229,8 @@ class RecoveryTest {
     assertThat(((Result.Accepted) net.apply("beta", first)).created()).isFalse();
     assertThat(net.ledgers.get("beta").events(CLIENT, 1, 1).expired()).isFalse();
 
-    // The funding before it is kept from its deadline, a minute on, and holds up the rest.
-    net.idle("beta", Limits.DEFAULT.keepMillis() + Limits.DEFAULT.keepMillis() / 24 + 60_001);
+    // Nothing is forgotten for a week after a loss.
+    net.idle("beta", 7 * Limits.DEFAULT.keepMillis());
     net.instruct("beta", move);
     assertThat(net.ledgers.get("beta").events(CLIENT, 1, 1).expired()).isTrue();
     assertThat(((Result.Accepted) net.apply("beta", first)).created()).isFalse();

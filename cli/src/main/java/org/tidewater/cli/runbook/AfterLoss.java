@@ -48,6 +48,11 @@ public final class AfterLoss {
     if (left.legCount() > 0 || !left.held().isEmpty() || !left.unheard().isEmpty()) {
       steps.add(suspense(left));
     }
+    now.links().stream()
+        .filter(link -> link.excused() != null && link.closed() == null)
+        .map(Condition.LinkCondition::neighbour)
+        .filter(child -> !left.unheard().contains(child))
+        .forEach(child -> steps.add(excused(child)));
     if (loss != null && isRecent) {
       steps.add(anew(loss, profileEpoch));
     }
@@ -158,6 +163,13 @@ public final class AfterLoss {
           .run(lines.at("suspense decide", "--as OUTCOME", "HASH"));
     }
     return step;
+  }
+
+  private Step excused(String child) {
+    return new Step(Kind.EXCUSED, child + " is suspended, since you excused it. To let it trade:")
+        .run(lines.at("resume", "--child " + child))
+        .say("Or to keep it suspended:")
+        .run(lines.at("suspend", "--child " + child));
   }
 
   private Step anew(Loss loss, long profileEpoch) {

@@ -169,15 +169,13 @@ public final class Outage {
   private Step parent(Condition now, int leader) {
     return new Step(
             Kind.PARENT,
-            "%s has restarted, and waits to hear from: %s. Mend that link."
+            "%s waits to hear from: %s, since its replicas or its keeper restarted. Mend that link."
                 .formatted(ledger, String.join(", ", now.unheard())))
         .say(
-            "If it has lost its own books, and these disks may be old, rebuild this one too"
-                + funds(now))
-        .run(rebuild(now))
-        .say(
-            "If it is lost or will not return, and these are the very disks that the replicas last wrote to:")
-        .run(lines.at("vouch", "--replica " + leader, "--disk-is-current"));
+            "If that ledger is being rebuilt, it waits for this one. Then, or if it will not return, vouch for these disks. That loses nothing if the replicas never stopped, or run on the very disks that they last wrote to:")
+        .run(lines.at("vouch", "--replica " + leader, "--disk-is-current"))
+        .say("Only if these disks may be old, and that ledger has lost its own, rebuild this one too" + funds(now))
+        .run(rebuild(now));
   }
 
   private Step behind(Condition now, String why) {
@@ -211,7 +209,7 @@ public final class Outage {
   private void excuse(Condition.LinkCondition child, Step step) {
     String advice =
         child.closed() == null
-            ? "If %s is gone, go on without it:"
+            ? "If %s is running, it may wait for a vouch, so its operator must run next-step too. If it is gone, go on without it:"
             : "%s is closed in these books. If you have resumed it since, have it started. If not, go on without it for good:";
     step.say(advice.formatted(child.neighbour()))
         .run(lines.at("excuse", "--child " + child.neighbour()));

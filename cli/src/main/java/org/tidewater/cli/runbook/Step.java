@@ -20,6 +20,7 @@ public final class Step {
     TOKENS,
     CLAIMS,
     SUSPENSE,
+    EXCUSED,
     ANEW,
     PAYOUT,
     DONE

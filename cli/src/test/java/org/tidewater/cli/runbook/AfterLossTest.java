@@ -47,15 +47,24 @@ class AfterLossTest {
         .containsSubsequence("partials --on", "lost.csv");
   }
 
+  @Test
+  void aChildThatWasExcusedAndHasAnsweredIsToBeResumed() {
+    assertThat(step(Kind.EXCUSED, false, false).commands())
+        .containsExactly(
+            "tidewater resume --ledger alder --child fund",
+            "tidewater suspend --ledger alder --child fund");
+  }
+
   private static Step.Document step(Kind kind, boolean isRecent, boolean hasFourEyes) {
     Condition now =
         Json.MAPPER.readValue(
             """
             {"ledger": "alder", "stage": "serving", "draining": %s, "keeps_all_postings": true,
              "alarms": {%s}, "open_instructions": 0, "open_records": 0, "limits": {"postings_days": 400},
+             "links": [{"neighbour": "fund", "sent": 0, "acknowledged": 0, "received": 0, "suspended": true, "excused": %s}],
              "loss": {"epoch": 7, "from": "2030-01-31T03:00:00Z", "until": "2030-01-31T04:00:00Z"}}
             """
-                .formatted(isRecent, isRecent ? "\"restored\": 1" : ""),
+                .formatted(isRecent, isRecent ? "\"restored\": 1" : "", kind == Kind.EXCUSED ? true : null),
             Condition.class);
     Suspense empty =
         Json.MAPPER.readValue("{\"leg_count\": 0, \"held\": [], \"unheard\": []}", Suspense.class);

@@ -30,7 +30,6 @@ class OutageTest {
           halted      | halted            | halted  | keeper_silent | up
           unconfirmed | unconfirmed       | covered | none          | rebuild --ledger alder --accept-local-loss --funds N
           unconfirmed | unconfirmed       | covered | fund_missing  | vouch --ledger alder --replica 2 --accept-local-loss --funds N
-          unconfirmed | parent_unheard    | covered | none          | vouch --ledger alder --replica 2 --disk-is-current
           behind      | behind_neighbours | covered | none          | rebuild --ledger alder --accept-local-loss --funds N
           rebuilding  | unconfirmed       | covered | none          | excuse --ledger alder --child fund
           serving     | child_ahead       | covered | none          | rebuild --ledger alder --accept-local-loss --funds N
@@ -100,6 +99,16 @@ class OutageTest {
     assertThat(commands(requireNonNull(step)))
         .first()
         .isEqualTo("tidewater excuse --ledger alder --child fund");
+  }
+
+  @Test
+  void aLedgerThatWaitsForALostParentIsFirstOfferedWhatLosesNothing() {
+    Condition now = condition("unconfirmed", "parent_unheard", "covered", "none");
+
+    assertThat(commands(requireNonNull(new Outage(HERE, true).atLeader(now, 2))))
+        .containsExactly(
+            "tidewater vouch --ledger alder --replica 2 --disk-is-current",
+            "tidewater rebuild --ledger alder --accept-local-loss --funds N");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.context;
 
+import static java.util.Objects.requireNonNullElse;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,8 @@ public final class Closures {
 
   /** A child that is resumed stays here, for its revision. */
   private final Map<LedgerName, Closure> suspensions = new TreeMap<>();
+
+  private final Map<LedgerName, Revision> excusedAt = new TreeMap<>();
 
   private Closure drain = Closure.NEVER_CLOSED;
   private boolean holdsCards;
@@ -55,6 +58,17 @@ public final class Closures {
     } else {
       suspensions.put(child, next);
     }
+  }
+
+  /** Suspends a child that books which went back are to go on without. */
+  public void excuse(LedgerName child) {
+    set(child, true);
+    excusedAt.put(child, of(child).revision());
+  }
+
+  /** Whether it is suspended only for that, and no operator has had a word on it since. */
+  public boolean isExcused(LedgerName child) {
+    return of(child).revision().equals(excusedAt.get(child));
   }
 
   public boolean hasLeft(LedgerName child) {
@@ -102,18 +116,20 @@ public final class Closures {
       Closure drain,
       Map<LedgerName, Closure> suspensions,
       boolean holdsCards,
-      boolean keepsAllPostings) {}
+      boolean keepsAllPostings,
+      @Nullable Map<LedgerName, Revision> excusedAt) {}
 
   Section section() {
     return Section.ofRecord(
         "closures",
         Stored.class,
-        () -> new Stored(drain, new TreeMap<>(suspensions), holdsCards, keepsAllPostings),
+        () -> new Stored(drain, new TreeMap<>(suspensions), holdsCards, keepsAllPostings, new TreeMap<>(excusedAt)),
         stored -> {
           drain = stored.drain();
           holdsCards = stored.holdsCards();
           keepsAllPostings = stored.keepsAllPostings();
           suspensions.putAll(stored.suspensions());
+          excusedAt.putAll(requireNonNullElse(stored.excusedAt(), Map.of()));
         });
   }
 }

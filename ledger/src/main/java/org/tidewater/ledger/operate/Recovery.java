@@ -346,7 +346,7 @@ public final class Recovery {
       case Command.SealKey(Secret key) -> context.seals().begin(key);
       case Command.Excused(LedgerName child) -> {
         if (whyNotExcusable(child) == null && excused.add(child)) {
-          context.closures().set(child, true);
+          context.closures().excuse(child);
         }
       }
     }

@@ -47,10 +47,11 @@ public final class Restrictions {
     }
     Closures.Closure now = context.closures().of(child);
     boolean endsDispute = child != null && !request.closed() && recovery.comparison(child) != null;
+    boolean isExcused = child != null && context.closures().isExcused(child);
     return now.revision()
         .guard(
             request.revision(),
-            now.closed() == request.closed() && !endsDispute,
+            now.closed() == request.closed() && !endsDispute && !isExcused,
             child == null ? Field.DRAIN_REVISION : Field.SUSPENSION_REVISION,
             () -> set(child, request.closed()));
   }
