@@ -33,7 +33,7 @@ final class SnapshotCodec {
             : Migrations.open(header.version(), books, parts.context.config());
     stored.restore(parts.sections());
     VersionFour.complete(header.version(), parts.parties.naming(), parts.reception);
-    VersionSix.complete(header.version(), parts.context, parts.actions);
+    VersionSix.complete(header.version(), parts.actions);
     parts.digest.resumeAt(header.digest());
   }
 }

@@ -25,6 +25,7 @@ import org.tidewater.protocol.value.ActionStage;
 import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Seal;
+import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.wire.ByteReader;
 
 /** A ledger pays unaided only by positions that it can show it has recorded itself. */
@@ -87,21 +88,20 @@ class DividendProofTest extends ActionFixture {
   }
 
   @Test
-  void norALaterOneIfNoDeskCouldHaveEnteredItsMovesYet() {
+  void norOneThatIsAnnouncedAfterwards() {
     move("alpha", MAIN, OTHER, SHARE, 100);
     rebuild("alpha");
-    net.apply("alpha", new Protecting.Closed());
-    goOn("alpha");
-    resume();
+    finishTheRunbook();
     announce();
 
     assertHeld();
   }
 
   @Test
-  void anActionThatIsAnnouncedAfterTheRunbookIsPaidUnaided() {
+  void aMonthAfterALossAnActionIsPaidUnaided() {
     rebuild("alpha");
     finishTheRunbook();
+    skipAMonth();
     announce();
     payAndWait();
 
@@ -109,10 +109,23 @@ class DividendProofTest extends ActionFixture {
   }
 
   @Test
-  void unlessAFundThatMayKnowOfALostDeliveryIsStillAbsent() {
+  void unlessNoDeskHasYetBeenAbleToEnterItsMoves() {
+    move("alpha", MAIN, OTHER, SHARE, 100);
+    rebuild("alpha");
+    net.apply("alpha", new Protecting.Closed());
+    skipAMonth();
+    announce();
+    resume();
+
+    assertHeld();
+  }
+
+  @Test
+  void orAFundThatMayKnowOfALostDeliveryIsStillAbsent() {
     giveFund("alpha", "fund1", 100);
     rebuild("alpha", "fund1");
     finishTheRunbook();
+    skipAMonth();
     announce();
 
     assertHeld();
@@ -138,6 +151,11 @@ class DividendProofTest extends ActionFixture {
     assertThat(net.ledgers.get("alpha").corporateActions().statusWithin(OTHER).apply(ID))
         .isEqualTo(ActionView.Status.DUE);
     net.restoreTwin("alpha");
+  }
+
+  private void skipAMonth() {
+    net.tickAt(net.nowMillis + 32 * SettlementDate.DAY_MILLIS);
+    net.pass(1_000);
   }
 
   private void finishTheRunbook() {

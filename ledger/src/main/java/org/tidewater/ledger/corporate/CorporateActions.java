@@ -27,6 +27,7 @@ import org.tidewater.ledger.context.RecordDates;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.rebuild.Rebuild;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.CheckedNumber;
 import org.tidewater.ledger.table.Frozen;
@@ -177,19 +178,33 @@ public final class CorporateActions implements RecordDates {
     return Result.DONE;
   }
 
+  /** At the depository, which has just published a calendar in place of this one. */
+  public void followCalendar(BusinessCalendar before) {
+    for (Distribution one : register.open()) {
+      Message.Notice moved = depository.movedWithItsCutOff(one, before);
+      if (moved != null) {
+        took(notices.replace(moved), one);
+      }
+    }
+  }
+
   private void take(Message.Notice notice, boolean tells) {
     till.open();
     Distribution known = register.find(notice.terms().id());
     Distribution one = notices.take(notice, tells);
     if (one != null) {
-      if (!one.equals(known)) {
-        claims.heard(one);
-      }
-      if (context.config().role().isRoot()) {
-        depository.took(one);
-      }
-      wake();
+      took(one, known);
     }
+  }
+
+  private void took(Distribution one, @Nullable Distribution known) {
+    if (!one.equals(known)) {
+      claims.heard(one);
+    }
+    if (context.config().role().isRoot()) {
+      depository.took(one);
+    }
+    wake();
   }
 
   public void receive(Link sender, Message.OfActions message) {
@@ -284,14 +299,9 @@ public final class CorporateActions implements RecordDates {
     }
   }
 
-  /** The operator has taken the last step after a loss. */
-  public void noteDesksTold() {
-    watch.noteDesksTold();
-  }
-
   /** The books are those of 0.6.0 or earlier, and have just been opened. */
-  public void takeOver(boolean areDesksTold) {
-    watch.takeOver(register.all().values(), areDesksTold);
+  public void takeOver() {
+    watch.takeOver(register.all().values());
   }
 
   private void noteInSuspense(HashLock hash) {
@@ -544,7 +554,6 @@ public final class CorporateActions implements RecordDates {
             "corporate-actions",
             () -> Frozen.inOrder(register.freeze(), Frozen.copyOf(this::write)),
             this::restore),
-        watch.section(),
         retention.section(),
         claims.section());
   }

@@ -13,6 +13,7 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.rulebook.Instrument;
 import org.tidewater.ledger.seal.HolderCode;
 import org.tidewater.ledger.table.Timers;
@@ -22,6 +23,7 @@ import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Hasher;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.value.Vouchers;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -115,6 +117,48 @@ final class Depository {
     int payer = HolderCode.of(request.payingLedger());
     int series = seriesOf(payer, request.terms().currency());
     return sealed(request.terms(), ActionStage.ANNOUNCED, series, payer);
+  }
+
+  /**
+   * A record time that is its day's last cut-off follows that, while the new one is far enough off.
+   * Null if it stays.
+   */
+  Message.@Nullable Notice movedWithItsCutOff(Distribution one, BusinessCalendar before) {
+    BusinessCalendar calendar = context.rulebook().calendar();
+    long oldMillis = one.terms().recordMillis();
+    int day = before.dayAt(oldMillis);
+    long millis = calendar.recordMillis(day);
+    return one.stage() == ActionStage.ANNOUNCED
+            && oldMillis == before.recordMillis(day)
+            && calendar.isOpen(day)
+            && millis != oldMillis
+            && millis > context.nowMillis() + context.ladder().furthestCutoffMillis()
+        ? sealed(
+            recordedAt(one.terms(), millis),
+            ActionStage.ANNOUNCED,
+            one.notice.series(),
+            payerIn(one.notice).orElseThrow())
+        : null;
+  }
+
+  /** Whether a change of the calendar could have made the one from the other. */
+  static boolean isMoved(ActionTerms from, ActionTerms to) {
+    return Math.abs(to.recordMillis() - from.recordMillis()) < SettlementDate.DAY_MILLIS
+        && recordedAt(from, to.recordMillis()).equals(to);
+  }
+
+  private static ActionTerms recordedAt(ActionTerms terms, long millis) {
+    boolean isPaidAtOnce = terms.paymentMillis() == terms.recordMillis();
+    return new ActionTerms(
+        terms.id(),
+        terms.type(),
+        terms.security(),
+        terms.currency(),
+        terms.numerator(),
+        terms.denominator(),
+        millis,
+        isPaidAtOnce ? millis : Math.max(millis, terms.paymentMillis()),
+        terms.exDay());
   }
 
   /** It is not counted up, or books that had lost an announcement could give it to another. */

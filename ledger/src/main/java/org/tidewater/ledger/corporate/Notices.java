@@ -84,15 +84,26 @@ final class Notices {
       register.end(one);
     }
     if (tells) {
-      for (Link child : children()) {
-        if (hasTold(child)) {
-          child.send(notice);
-        } else {
-          catchUp(child);
-        }
-      }
+      tell(notice);
     }
     return one;
+  }
+
+  /** At the depository: these terms take the place of the announced ones, here and below. */
+  Distribution replace(Message.Notice notice) {
+    Distribution one = register.begin(notice);
+    tell(notice);
+    return one;
+  }
+
+  private void tell(Message.Notice notice) {
+    for (Link child : children()) {
+      if (hasTold(child)) {
+        child.send(notice);
+      } else {
+        catchUp(child);
+      }
+    }
   }
 
   /** A depository may give an id again if it has lost that action, or runs 0.6.0. */
@@ -103,6 +114,10 @@ final class Notices {
             && notice.series() != known.notice.series();
     if (known.terms().equals(notice.terms()) && !isPaidByAnother) {
       return notice.stage().isAfter(known.stage());
+    } else if (known.stage() == ActionStage.ANNOUNCED
+        && notice.stage() != ActionStage.ANNOUNCED
+        && Depository.isMoved(known.terms(), notice.terms())) {
+      return true; // These books have lost the change of the calendar.
     }
     boolean isLongPaid =
         known.positions == null && notice.terms().recordMillis() > known.terms().recordMillis();

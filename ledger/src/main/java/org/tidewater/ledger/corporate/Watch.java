@@ -5,8 +5,8 @@ import org.tidewater.ledger.book.Cause;
 import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.corporate.Distribution.Doubt;
-import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Timers;
+import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 
@@ -16,6 +16,12 @@ import org.tidewater.protocol.wire.ByteWriter;
  * that time since. An action without that proof is in doubt until an operator confirms it.
  */
 final class Watch {
+  /**
+   * Nothing shows when the desks have entered all their lost moves anew, so they get this long. See
+   * journal/proof-of-positions.md.
+   */
+  private static final long MENDING_MILLIS = 31 * SettlementDate.DAY_MILLIS;
+
   private final Context context;
 
   /** No settlement of any security that these books hold has a later cut-off. */
@@ -23,9 +29,6 @@ final class Watch {
 
   /** The time of the latest move, issue or redemption of any security. */
   private long latestMoveMillis;
-
-  /** Since when the desks have had nothing to enter anew after a loss. Never, while they may. */
-  private long wholeFromMillis;
 
   Watch(Context context) {
     this.context = context;
@@ -45,31 +48,33 @@ final class Watch {
     if (latestCutoffMillis > recordMillis) {
       return Doubt.SETTLEMENTS;
     }
-    return Math.max(latestMoveMillis, wholeFromMillis) < recordMillis ? Doubt.NONE : Doubt.MOVES;
+    return latestMoveMillis >= recordMillis || mayLackMoves(recordMillis)
+        ? Doubt.MOVES
+        : Doubt.NONE;
   }
 
-  /** A lost move makes every later position wrong, whether or not its record time has come. */
+  /** A lost move makes later positions wrong too, whether or not their record time has come. */
   void noteLoss(Collection<Distribution> open) {
-    wholeFromMillis = Timers.NEVER;
     open.stream().filter(this::followsTheLoss).forEach(one -> one.doubt(Doubt.MOVES));
   }
 
   private boolean followsTheLoss(Distribution one) {
-    return context.loss().epoch() != 0 && context.loss().fromMillis() <= one.terms().recordMillis();
+    long recordMillis = one.terms().recordMillis();
+    return context.loss().fromMillis() <= recordMillis && mayLackMoves(recordMillis);
   }
 
-  /** It frees no action that is known already. No desk has entered anything while it is drained. */
-  void noteDesksTold() {
-    if (wholeFromMillis == Timers.NEVER && !context.closures().isDraining()) {
-      wholeFromMillis = context.nowMillis();
-    }
+  /** No desk can enter a move anew while the ledger is still drained after its loss. */
+  private boolean mayLackMoves(long recordMillis) {
+    return context.loss().epoch() != 0
+        && (recordMillis <= context.loss().untilMillis() + MENDING_MILLIS
+            || (context.closures().isDraining() && context.closures().keepsAllPostings()));
   }
 
   /**
    * For the books of 0.6.0 and earlier. Those did not note when they had come from a release that
    * kept no times, so only something from before a record time shows that they watched it pass.
    */
-  void takeOver(Collection<Distribution> all, boolean areDesksTold) {
+  void takeOver(Collection<Distribution> all) {
     long watchedMillis = Math.min(orNever(latestCutoffMillis), orNever(latestMoveMillis));
     for (Distribution one : all) {
       watchedMillis = Math.min(watchedMillis, orNever(one.endedMillis));
@@ -85,7 +90,6 @@ final class Watch {
     }
     latestCutoffMillis =
         Math.max(latestCutoffMillis, context.nowMillis() + context.ladder().furthestCutoffMillis());
-    wholeFromMillis = areDesksTold ? 0 : Timers.NEVER;
   }
 
   private static long orNever(long millis) {
@@ -99,10 +103,5 @@ final class Watch {
   void restore(ByteReader in) {
     latestCutoffMillis = in.readLong();
     latestMoveMillis = in.readLong();
-  }
-
-  Section section() {
-    return Section.flat(
-        "whole-from", out -> out.writeLong(wholeFromMillis), in -> wholeFromMillis = in.readLong());
   }
 }

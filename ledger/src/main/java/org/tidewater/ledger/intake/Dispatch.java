@@ -30,6 +30,7 @@ import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.partial.Partials;
 import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.rebuild.Rebuild;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.table.Damage;
 import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.value.Card;
@@ -95,17 +96,18 @@ public record Dispatch(
       case Command.SetPartials change -> partials.change(change);
       case Command.Shipped pages -> journal.note(pages);
       case Command.Amended found -> refusals.note(found);
-      case Command.Publish change -> publisher.publish(change);
+      case Command.Publish change -> publish(change);
       case Command.MemoryShare share -> context.memory().takeShare(share);
       case Command.RequireTotals rule -> context.requireTotals(rule.required(), rule.revision());
-      case Command.ClearAlarms clear -> clearAlarms(clear);
+      case Command.ClearAlarms clear -> context.clearAlarms(clear.revision());
     };
   }
 
-  private Result clearAlarms(Command.ClearAlarms clear) {
-    Result result = context.clearAlarms(clear.revision());
-    if (result instanceof Result.Done) {
-      actions.noteDesksTold();
+  private Result publish(Command.Publish change) {
+    BusinessCalendar before = context.rulebook().calendar();
+    Result result = publisher.publish(change);
+    if (!context.rulebook().calendar().equals(before)) {
+      actions.followCalendar(before);
     }
     return result;
   }

@@ -96,6 +96,11 @@ public record BusinessCalendar(
     return millisAt(day, hours.opens);
   }
 
+  /** The time for which a record date stands: that day's last cut-off for securities. */
+  public long recordMillis(int day) {
+    return millisAt(day, Math.max(hours.trades, hours.freeDeliveries));
+  }
+
   /** When a date opens, or 0 if there is none. A day that has been closed opens with the next. */
   public long opensMillis(SettlementDate date) {
     return switch (date) {

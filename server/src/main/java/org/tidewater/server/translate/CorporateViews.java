@@ -11,6 +11,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.ApiException;
@@ -73,8 +74,7 @@ public final class CorporateViews {
     Asset currency = Fields.required("currency", given.currency(), AssetCodes::currency);
     BigDecimal rate = Fields.required("rate", given.rate(), text -> rate(text, security, currency));
     BusinessCalendar calendar = rules.calendar();
-    int lastCutOff = Math.max(calendar.hours().trades(), calendar.hours().freeDeliveries());
-    long recordMillis = moment("record_date", given.recordDate(), calendar, lastCutOff);
+    long recordMillis = moment("record_date", given.recordDate(), calendar, calendar::recordMillis);
     long paymentMillis = paymentMillis(given, calendar, recordMillis, slackMillis);
     int exDay =
         Objects.requireNonNullElse(
@@ -127,7 +127,7 @@ public final class CorporateViews {
     if (text == null) {
       return recordMillis;
     }
-    long millis = moment("payment_date", text, calendar, calendar.hours().opens());
+    long millis = moment("payment_date", text, calendar, calendar::opensMillis);
     // Two dates, or two times, are in the same order under any calendar.
     long latest = millis + (hasTime(text) == hasTime(given.recordDate()) ? 0 : 2 * slackMillis);
     if (latest < recordMillis
@@ -138,7 +138,7 @@ public final class CorporateViews {
   }
 
   private static long moment(
-      String field, @Nullable String given, BusinessCalendar calendar, int second) {
+      String field, @Nullable String given, BusinessCalendar calendar, IntToLongFunction onDay) {
     return Fields.required(
         field,
         given,
@@ -149,7 +149,7 @@ public final class CorporateViews {
             throw new ApiException(
                 ErrorCode.NOT_A_BUSINESS_DAY, field, Refusal.NOT_A_BUSINESS_DAY.explanation());
           }
-          return calendar.millisAt(day(text), second);
+          return onDay.applyAsLong(day(text));
         });
   }
 
