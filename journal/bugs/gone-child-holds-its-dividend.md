@@ -14,8 +14,10 @@ Books that have gone back credit each child's vouchers again, but only over an o
 
 ## Fix
 
-None yet. An operator's `confirm` could let an excused child be credited, since a link that opens again is sent every `PROCEEDS`. That needs the model first, because the absent child may be the only witness of a settlement that changes its position.
+A closed child whose position is zero holds up no payout. At a custodian, `confirm` credits a child that the rebuild has gone on without. The depository has witnessed all that such a child settled, and a link that opens again is sent every `PROCEEDS`. The model does not have this step.
+
+The depository and an institution may have no other witness than the child, so they still wait for one that has a position.
 
 ## Test
 
-`CloseChildTest.evenIfThatBackupIsFromBeforeItsLastDividend`, which is expected to fail.
+`CloseChildTest.evenIfThatBackupIsFromBeforeItsLastDividend` and the test after it, and `DividendRebuildTest.aChildThatWasCreditedInItsAbsenceIsPaidOnceWhenItReturns`.

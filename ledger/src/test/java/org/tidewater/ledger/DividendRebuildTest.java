@@ -391,6 +391,23 @@ class DividendRebuildTest extends ActionFixture {
   }
 
   @Test
+  void aDepositoryThatMayHaveLostAWithdrawalPaysOnlyOnANewWord() {
+    announce();
+    passRecordTime();
+    net.apply("M", new CorporateAction.Pay(ID, view("M").proceeds()));
+    backUp();
+    net.hold(hop -> hop.message() instanceof Message.Notice);
+    net.apply("M", new CorporateAction.Withdraw(ID));
+    restore("M");
+    resume("M");
+    net.release();
+    net.pass(30_000);
+
+    assertThat(view("M").waitsFor()).isEqualTo(ActionView.Wait.APPROVAL);
+    assertThat(dividends()).isEmpty();
+  }
+
+  @Test
   void restoredBooksPayTheirAccountsAgainAndOnlyOnce() {
     net.fund("beta", SHARE, 10);
     net.hold(hop ->

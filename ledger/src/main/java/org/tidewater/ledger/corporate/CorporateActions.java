@@ -294,6 +294,7 @@ public final class CorporateActions implements RecordDates {
   public void noteLoss() {
     watch.noteLoss(register.open());
     for (Distribution one : register.open()) {
+      one.isApproved = false; // It may have been withdrawn since.
       one.isRedone |= context.loss().isRebuilt() && one.stage() == ActionStage.DUE;
       wake();
     }
