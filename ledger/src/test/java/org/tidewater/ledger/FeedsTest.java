@@ -31,7 +31,7 @@ import org.tidewater.protocol.value.Leg;
 /** What a client that has asked is told, in order. */
 class FeedsTest extends NamedDesks {
   private Result watch(String ledger, boolean isOn, Revision seen) {
-    return net.apply(ledger, new Command.Watch(CLIENT, isOn, seen));
+    return net.apply(ledger, new Command.Watch(CLIENT, isOn, seen, net.ledgers.get(ledger).lastRefusal(CLIENT)));
   }
 
   private Change.Page page(String ledger, long after) {
@@ -136,7 +136,7 @@ class FeedsTest extends NamedDesks {
   void aDeskHearsOfNoAllegement() {
     Orders.giveADesk(net, "alpha");
     ClientId desk = new ClientId("desk");
-    net.apply("alpha", new Command.Watch(desk, true, Revision.ANY));
+    net.apply("alpha", new Command.Watch(desk, true, Revision.ANY, 0));
     watch("alpha", true, Revision.ANY);
     purchase().send();
     talkLater();

@@ -1,5 +1,8 @@
 package org.tidewater.ledger;
 
+import org.tidewater.protocol.value.SettlementDate;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
+import org.tidewater.ledger.command.Until;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
@@ -430,5 +433,78 @@ class PoolsTest extends LostSpanFixture {
 
     send(new Access.Signed(second, part));
     assertThat(send(approval.get())).isEqualTo(Result.DONE);
+  }
+
+  @Test
+  void aClaimEndsTheWaitOfPartsThatWereSentAgainAndKnowsTheirCopies() {
+    List<Command.Instruct> parts = List.of(part("a", OTHER, 30, 2), part("b", THIRD, 10, 2));
+    backUp();
+    sell();
+    parts.forEach(this::send);
+    net.pass(10_000);
+    lose("beta");
+    net.pass(1_000);
+    assertThat(send(parts.getFirst())).isInstanceOf(Result.Accepted.class);
+    assertThat(send(parts.getLast())).isInstanceOf(Result.Refused.class);
+
+    claim(Pooling.gather(parts, UnaryOperator.identity(), new Hasher()));
+    assertThat(beta().waitingParts().get()).isEmpty();
+    assertThat(parts).map(this::send).extracting("instruction.status").containsOnly(Status.SETTLED);
+    assertRefused(part("b", THIRD, 11, 2), Refusal.REFERENCE_CONFLICT);
+    assertThat(outcomes()).containsExactly("pool SETTLED");
+  }
+
+  @Test
+  void aBlockThatWasReallocatedInTheLostSpanIsClaimedWithItsLastAccounts() {
+    List<Command.Instruct> parts = List.of(part("a", OTHER, 30, 2), part("b", THIRD, 10, 2));
+    backUp();
+    parts.forEach(this::send);
+    Order.Settle block = ((Order.Settle) named("pool").order()).remarked(Remarks.NONE);
+    Command.Instruct last =
+        request("pool", Reallocation.of(block, 1, Split.of(SHARE, new Amount(40), OTHER), block.cash()));
+    send(last);
+    sell();
+    net.pass(10_000);
+    lose("beta");
+    Command claim = new Command.Claim(last, false, Pooling.secretOf(block, SECRET, new Hasher()));
+    for (int copy = 0; copy < 3; copy++) {
+      send(claim);
+    }
+
+    assertThat(named("pool").status()).isEqualTo(Status.SETTLED);
+    assertThat(holdings().get(1)).isEqualTo(40);
+  }
+
+  @Test
+  void aReleaseThatWasRefusedWhileThePoolWaitedLiftsNoHoldOfItsBlock() {
+    send(changed(part("a", OTHER, 30, 2), LostSpanFixture::held));
+    Control release = new Control.Hold(CLIENT, POOL, false, new Revision(1));
+    assertRefused(release, Refusal.POOL_INCOMPLETE);
+    send(part("b", THIRD, 10, 2));
+    net.restoreTwin("beta");
+
+    assertRefused(release, Refusal.REVISION_CONFLICT);
+    send(new Control.Hold(CLIENT, POOL, false, named("pool").standing().holdRevision()));
+    assertThat(named("pool").isHeld()).isFalse();
+  }
+
+  @Test
+  void anIncompletePoolEndsAtTheCalendarsCutOffThoughThatIsPastMidnightInUtc() {
+    SettlementDate day = SettlementDate.ofDay(net.nowMillis / SettlementDate.DAY_MILLIS + 1);
+    send(changed(part("a", OTHER, 30, 2), one -> one.deferred(day, false).ending(new Until.CutOff(day))));
+    int six = 18 * 3_600;
+    publish(
+        new BusinessCalendar(
+            "",
+            List.of(new BusinessCalendar.Offset(0, -8 * 3_600)),
+            0x7f,
+            List.of(),
+            new BusinessCalendar.Hours(0, six, six, six)));
+
+    net.idle("beta", day.nominalDeadline().epochMillis() + 3_600_000 - net.nowMillis);
+    net.restoreTwin("beta");
+    assertThat(named("a").status()).isEqualTo(Status.PENDING);
+    net.idle("beta", 3_700_000);
+    assertThat(named("a").status()).isEqualTo(Status.EXPIRED);
   }
 }

@@ -34,7 +34,7 @@ public final class ChangeClient {
   /** Has the ledger keep them from now on, and gives a cursor that follows all there are so far. */
   public CompletableFuture<Long> start() {
     return ledger
-        .<Done>post("changes/start", Map.of(), DONE)
+        .<Done>postAfresh("changes/start", Map.of(), DONE)
         .thenCompose(_ -> page(null, 1))
         .thenApply(StatusChange.Page::last);
   }

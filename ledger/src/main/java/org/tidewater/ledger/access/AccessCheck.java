@@ -55,7 +55,7 @@ public final class AccessCheck {
       case Command.Open open -> check(grant.subtree(), open.account(), Field.ACCOUNT);
       case Command.Instruct instruct ->
           instruct.client().equals(grant.client()) ? check(grant, instruct) : FORBIDDEN;
-      case Command.Claim(var instruct, _) ->
+      case Command.Claim(var instruct, _, _) ->
           instruct.client().equals(grant.client()) ? check(grant, instruct.order()) : FORBIDDEN;
       case Command.Invalid item -> item.client().equals(grant.client()) ? null : FORBIDDEN;
       case Command.TurnedAway item -> item.client().equals(grant.client()) ? null : FORBIDDEN;

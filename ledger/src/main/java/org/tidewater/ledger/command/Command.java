@@ -121,8 +121,13 @@ public sealed interface Command {
    * @param request as it was sent then
    * @param isCertain the sender's word that no other instruction can have settled under its ticket
    *     or its common id
+   * @param ifPooled the secret that a reallocated block has if it came as a pool, or null
    */
-  record Claim(Instruct request, boolean isCertain) implements Request {
+  record Claim(Instruct request, boolean isCertain, @Nullable Secret ifPooled) implements Request {
+    public Claim(Instruct request, boolean isCertain) {
+      this(request, isCertain, null);
+    }
+
     public Claim(Instruct request) {
       this(request, false);
     }
@@ -187,8 +192,10 @@ public sealed interface Command {
    * A client starts or stops the feed of its changes of status.
    *
    * @param revision of that feed, as the sender last saw it
+   * @param afterRefusal for a start. A stop is numbered as a refusal of every start before it
    */
-  record Watch(ClientId client, boolean isOn, Revision revision) implements Request {}
+  record Watch(ClientId client, boolean isOn, Revision revision, long afterRefusal)
+      implements Request {}
 
   /** Ends an instruction now if it holds no lock, and otherwise if its attempt fails. */
   record Cancel(ClientId client, Reference reference) implements Control {}

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.command;
 
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Newcomer;
 import org.tidewater.ledger.rulebook.Bulletin;
@@ -42,7 +43,7 @@ public final class CommandCodec {
         }
       }
       case Command.Claim claim ->
-          write(claim.request(), out.writeByte(CLAIM).writeBoolean(claim.isCertain()));
+          write(claim.request(), out.writeByte(CLAIM).writeBoolean(claim.isCertain()).writeNullable(claim.ifPooled(), Secret::write));
       case Command.InEpoch sent ->
           write(sent.request(), out.writeByte(IN_EPOCH).writeLong(sent.epoch()));
       case Command.InOrder list -> {
@@ -69,9 +70,10 @@ public final class CommandCodec {
         premises.write(out.writeByte(44));
         out.writeInt(seen).writeInt(requests);
       }
-      case Command.Watch(var client, boolean isOn, var revision) -> {
+      case Command.Watch(var client, boolean isOn, var revision, long afterRefusal) -> {
         client.write(out.writeByte(49));
         revision.write(out.writeBoolean(isOn));
+        out.writeVarint(afterRefusal);
       }
       case Control control -> ControlCodec.write(control, out.writeByte(3));
       case Access access -> AccessCodec.write(access, out.writeByte(ACCESS));
@@ -168,9 +170,9 @@ public final class CommandCodec {
     throw new MalformedException("only a request has an epoch");
   }
 
-  private static Command readClaim(boolean isCertain, int form, ByteReader in) {
+  private static Command readClaim(boolean isCertain, @Nullable Secret ifPooled, int form, ByteReader in) {
     return switch (form) {
-      case 2, 8, TAGGED, AFTER_REFUSAL -> new Command.Claim(readInstruct(form, in), isCertain);
+      case 2, 8, TAGGED, AFTER_REFUSAL -> new Command.Claim(readInstruct(form, in), isCertain, ifPooled);
       default -> throw new MalformedException("only an instruction is claimed");
     };
   }
@@ -206,7 +208,7 @@ public final class CommandCodec {
     return switch (tag) {
       case 1 -> new Command.Open(AccountPath.read(in));
       case 2, 8, TAGGED, AFTER_REFUSAL -> readInstruct(tag, in);
-      case CLAIM -> readClaim(in.readBoolean(), in.readByte(), in);
+      case CLAIM -> readClaim(in.readBoolean(), in.readNullable(Secret::read), in.readByte(), in);
       case 11 ->
           new Command.InOrder(in.readInt(), ClientId.read(in), in.readNullable(Reference::read));
       case 13 -> new Command.Invalid(ClientId.read(in), Reference.read(in));
@@ -214,7 +216,7 @@ public final class CommandCodec {
       case 44 -> new Command.Provided(Premises.read(in), in.readInt(), in.readInt());
       case 47 -> new Command.TurnedAway(ClientId.read(in), in.readString(), in.readInt());
       case 48 -> new Command.UseUp(ClientId.read(in), in.readString());
-      case 49 -> new Command.Watch(ClientId.read(in), in.readBoolean(), Revision.read(in));
+      case 49 -> new Command.Watch(ClientId.read(in), in.readBoolean(), Revision.read(in), in.readVarint());
       case 3 -> ControlCodec.read(in);
       case ACCESS -> AccessCodec.read(in);
       case 4 -> new Command.ClearAlarms(Revision.read(in));

@@ -47,6 +47,14 @@ public record PartList(String lines) {
           order.remarks().description());
     }
 
+    boolean hasShareOf(Part other) {
+      return account.equals(other.account)
+          && quantity.compareTo(other.quantity) == 0
+          && cashAccount.equals(other.cashAccount)
+          && cashUnits == other.cashUnits
+          && accruedUnits == other.accruedUnits;
+    }
+
     private Part replaced() {
       return new Part(reference, "", BigDecimal.ZERO, "", 0, 0, "");
     }

@@ -66,6 +66,15 @@ public final class Pooling {
     return poolOf(order) != null && isGathered(order);
   }
 
+  /** Whether that block lists this part, with the share and the terms that it states. */
+  public static boolean isPartOf(Order block, Command.Instruct part) {
+    Order.Settle own = orderOf(part);
+    PartList.Part sent = PartList.Part.of(part.reference(), own);
+    return block instanceof Order.Settle whole
+        && whole.remarks().parts().only(part.reference()).all().stream().anyMatch(sent::hasShareOf)
+        && difference(whole, own.remarked(own.remarks().in(null))) == null;
+  }
+
   /** The first term that keeps two parts from being one block, or null. */
   public static @Nullable Field difference(Order.Settle one, Order.Settle other) {
     Order.Settle first = one.withUtcTimes();
@@ -97,10 +106,15 @@ public final class Pooling {
         last.client(),
         requireNonNull(poolOf(last.order())).id(),
         block,
-        shared == null ? null : hasher.mac(shared, OF_A_BLOCK, totalsOf(block)),
+        shared == null ? null : secretOf(block, shared, hasher),
         last.entropy(),
         last.tag(),
         last.afterRefusal());
+  }
+
+  /** {@code shared} is the secret that a replica gives each part. */
+  public static Secret secretOf(Order.Settle block, Secret shared, Hasher hasher) {
+    return hasher.mac(shared, OF_A_BLOCK, totalsOf(block));
   }
 
   /** It is held if any part is, and has the highest priority among them. */

@@ -192,6 +192,8 @@ public enum Refusal {
   POOL_INCOMPLETE(
       "its pool is not complete, so it can only be cancelled; a block starts on hold if any part does"),
   PART_OF_BLOCK("it is a part of a block, which is controlled whole, under its pool's id"),
+  CHANGES_WERE_STOPPED(
+      "nothing changed: these changes were stopped, and this may be a late copy of an earlier start; to start them again, send after_refusal"),
   INVALID_ITEM("the item is invalid"),
   WHICH_CREDENTIAL(
       "nothing was revoked: an earlier revocation gave this name alone, and this may be a late copy of it; give the listed issued_at"),

@@ -1,5 +1,8 @@
 package org.tidewater.ledger.intake;
 
+import org.tidewater.ledger.instruction.HoldState;
+import org.tidewater.ledger.archive.Subject;
+import org.tidewater.ledger.command.Revision;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,9 @@ public record Controls(
     References references,
     PastRefusals refusals,
     Proposals proposals) {
+  /** That of an instruction that starts on hold, and awaits approval too. */
+  private static final int HIGHEST_FIRST_REVISION = 2;
+
   Result apply(Control request, @Nullable Grant signer) {
     ClientId client = signer == null ? request.client() : signer.client();
     Result.Refused bound = refusals.binding(request, client);
@@ -77,6 +83,35 @@ public record Controls(
   /** These reasons can go with no change to the hold, and a late copy would then release it. */
   private static boolean mayPassUnderItsRevision(Refusal reason) {
     return reason == Refusal.RELEASE_UNAPPROVED || reason == Refusal.COUNTERPARTY_REVOKED;
+  }
+
+  void noteEarly(Control control) {
+    Revision named =
+        switch (control) {
+          case Control.Hold change -> change.revision();
+          case Control.Prioritise change -> change.revision();
+          case Command.Cancel _ -> Revision.ANY;
+        };
+    if (named.number() <= HIGHEST_FIRST_REVISION) {
+      var _ =
+          refusals.note(
+              new Command.Stamp(control.client(), early(control.reference()), named.number() + 1));
+    }
+  }
+
+  void outrunEarly(ClientId client, Reference reference) {
+    long least = refusals.stampOn(Subject.screened(client, early(reference)));
+    InstructionRow row = least == 0 ? null : table.find(client, reference);
+    if (row != null) {
+      HoldState hold = row.hold();
+      Revision next = new Revision(Math.max(least, hold.revision().number()));
+      row.setHold(new HoldState(hold.placedBy(), next, hold.cause()));
+      row.setPriorityRevision(new Revision(least));
+    }
+  }
+
+  private static String early(Reference pool) {
+    return "pool\n" + pool.composed();
   }
 
   void reject(ClientId client, Reference reference) {

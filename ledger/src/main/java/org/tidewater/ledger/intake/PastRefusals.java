@@ -39,6 +39,8 @@ public final class PastRefusals {
       new Result.Refused(Refusal.CARD_WAS_REFUSED, Field.NONE);
   private static final Result.Refused ACTION_REFUSED =
       new Result.Refused(Refusal.ACTION_WAS_REFUSED, Field.NONE);
+  private static final Result.Refused STOPPED =
+      new Result.Refused(Refusal.CHANGES_WERE_STOPPED, Field.NONE);
   private static final Set<Refusal> CONFLICTS =
       Set.of(
           Refusal.CARD_CONFLICT,
@@ -123,6 +125,18 @@ public final class PastRefusals {
     Result result = stands(subject, client, afterRefusal) ? REVOCATION_REFUSED : revoke.get();
     if (result instanceof Result.Refused refused) {
       keepUntilANewTry(subject, client, refused);
+    }
+    return result;
+  }
+
+  /** A feed that is off shows no revision, so a start must show that it is newer than the stop. */
+  Result guard(Command.Watch request, boolean isOn, Supplier<Result> change) {
+    Subject start = Subject.screened(request.client(), "changes/start");
+    boolean isLate =
+        request.isOn() && !isOn && stands(start, request.client(), request.afterRefusal());
+    Result result = isLate ? STOPPED : change.get();
+    if (isLate || (isOn && !request.isOn() && result instanceof Result.Done)) {
+      keepUntilANewTry(start, request.client(), STOPPED);
     }
     return result;
   }

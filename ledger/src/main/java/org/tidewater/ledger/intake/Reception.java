@@ -102,7 +102,7 @@ public final class Reception implements Clerk {
     this.controls = controls;
     this.dispatch = dispatch;
     this.accessCheck = new AccessCheck(credentials, this::lookUpBriefly);
-    this.pools = new Pools(context, archive, oversight, this, references::lookUp);
+    this.pools = new Pools(context, archive, days, oversight, this, references::lookUp);
   }
 
   public Result serve(Command.Request sent) {
@@ -257,6 +257,16 @@ public final class Reception implements Clerk {
   @Override
   public Result markApproved(ClientId client, Reference reference, boolean lifts) {
     return controls.approve(client, reference, lifts);
+  }
+
+  @Override
+  public void noteEarly(Control control) {
+    controls.noteEarly(control);
+  }
+
+  @Override
+  public void outrunEarlyControls(ClientId client, Reference reference) {
+    controls.outrunEarly(client, reference);
   }
 
   public Pools pools() {

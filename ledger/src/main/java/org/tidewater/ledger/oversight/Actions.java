@@ -76,7 +76,7 @@ public final class Actions {
               sent.client(),
               sent.reference().value(),
               "");
-      case Command.Claim(var sent, boolean isCertain) ->
+      case Command.Claim(var sent, boolean isCertain, _) ->
           new Action(
               actor,
               Verb.INSTRUCT,

@@ -1,5 +1,6 @@
 package org.tidewater.ledger.oversight;
 
+import org.tidewater.ledger.command.Control;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
@@ -27,6 +28,12 @@ public interface Clerk {
 
   /** Shows on an open instruction that it was rejected. */
   void markRejected(ClientId client, Reference reference);
+
+  /** For a control that is refused because its pool is not complete. */
+  void noteEarly(Control control);
+
+  /** Puts the revisions of a block that has just opened past any that those named. */
+  void outrunEarlyControls(ClientId client, Reference reference);
 
   @Nullable Instruction lookUpBriefly(ClientId client, Reference reference);
 }

@@ -91,6 +91,14 @@ final class PoolTable {
     }
   }
 
+  /** Readers may hold the old pool, so it is replaced. */
+  void postpone(WaitingPool pool, long endMillis) {
+    List<Command.Instruct> all = pool.parts();
+    all.forEach(part -> remove(pool, part));
+    WaitingPool later = new WaitingPool(pool.client, pool.id, pool.begunMillis, endMillis);
+    all.forEach(part -> add(later, part));
+  }
+
   Section section() {
     return new Section("pools", this::freeze, this::restore);
   }

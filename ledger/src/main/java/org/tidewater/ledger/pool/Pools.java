@@ -1,5 +1,6 @@
 package org.tidewater.ledger.pool;
 
+import org.tidewater.ledger.calendar.Days;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -58,6 +59,7 @@ public final class Pools {
 
   private final Context context;
   private final Archive archive;
+  private final Days days;
   private final Oversight oversight;
   private final Clerk clerk;
   private final Instructions instructions;
@@ -69,11 +71,13 @@ public final class Pools {
   public Pools(
       Context context,
       Archive archive,
+      Days days,
       Oversight oversight,
       Clerk clerk,
       Instructions instructions) {
     this.context = context;
     this.archive = archive;
+    this.days = days;
     this.oversight = oversight;
     this.clerk = clerk;
     this.instructions = instructions;
@@ -93,8 +97,7 @@ public final class Pools {
               : null;
     } else if (table.wasEverUsed() && request instanceof Control control) {
       own = control(control, sender);
-    } else if (request instanceof Command.Claim claim
-        && Pooling.isGathered(claim.request().order())) {
+    } else if (request instanceof Command.Claim claim) {
       own = claim(claim, sender);
     }
     return own != null ? own : oversight.serve(request, sender);
@@ -106,8 +109,21 @@ public final class Pools {
   }
 
   private boolean isCopy(Command.Instruct sent) {
-    return Pooling.poolOf(sent.order()) != null
-        && noteOn(sent).equals(archive.noteOn(Subject.part(sent.client(), sent.reference())));
+    Remarks.Pool stated = Pooling.poolOf(sent.order());
+    String note =
+        stated == null ? null : archive.noteOn(Subject.part(sent.client(), sent.reference()));
+    if (stated == null || note == null) {
+      return false;
+    } else if (!note.equals(claimedNoteOn(stated.id()))) {
+      return note.equals(noteOn(sent));
+    }
+    Instruction block = lookUp(sent.client(), sent.reference(), Abridgement.BRIEF);
+    return block == null || Pooling.isPartOf(block.order(), sent);
+  }
+
+  /** A claim tells which pool a part was of, but not all its terms. */
+  private static String claimedNoteOn(Reference id) {
+    return " " + id.value();
   }
 
   /** A copy of any part asks for its block again, as that was gathered. */
@@ -125,21 +141,34 @@ public final class Pools {
     return answer;
   }
 
-  /** Parts that came in the lost span lead to their block again, though no copy of one is known. */
+  /**
+   * Parts that came in the lost span lead to their block again. So do any that were sent again
+   * before the claim, and have been waiting since.
+   */
   private Result claim(Command.Claim claim, Sender sender) {
     Result result = oversight.serve(claim, sender);
-    if (!(result instanceof Result.Accepted)) {
+    Command.Instruct block = claim.request();
+    WaitingPool waiting = table.find(block.client(), block.reference());
+    boolean isGathered = Pooling.isGathered(block.order());
+    if (!(result instanceof Result.Accepted) || (waiting == null && !isGathered)) {
       return result;
     }
-    Command.Instruct block = claim.request();
     archive.seed(block.entropy());
+    if (waiting != null && !isLost()) {
+      waiting.parts().stream()
+          .filter(part -> isGathered && !Pooling.isPartOf(block.order(), part))
+          .forEach(stranger -> endPart(waiting, stranger, Status.CANCELLED));
+      close(waiting);
+    }
     if (table.isEmpty()) {
       table.noteUse(context.loss().epoch());
     }
     for (PartList.Part part : Pooling.orderOf(block).remarks().parts().all()) {
       Reference reference = new Reference(part.reference());
-      if (!clerk.hasAnswered(block.client(), reference)) {
-        archive.addNote(Subject.part(block.client(), reference), " " + block.reference().value());
+      Subject subject = Subject.part(block.client(), reference);
+      if (archive.noteOn(subject) == null
+          && instructions.lookUp(block.client(), reference, Abridgement.BRIEF) == null) {
+        archive.addNote(subject, claimedNoteOn(block.reference()));
         useUp(block.client(), reference);
       }
     }
@@ -159,7 +188,7 @@ public final class Pools {
     }
     String note = archive.noteOn(Subject.part(sent.client(), sent.reference()));
     if (note != null) {
-      return note.equals(noteOn(sent)) ? answerCopy(sent) : CONFLICT;
+      return isCopy(sent) ? answerCopy(sent) : CONFLICT;
     } else if (alone instanceof Result.Accepted) {
       return CONFLICT; // It came in no pool before, and stays in none.
     } else if (!(alone instanceof Result.Done) && !isOfTheWhole(alone)) {
@@ -214,11 +243,7 @@ public final class Pools {
     if (!table.isEmpty() && (isLost() || (pool != null && pool.endMillis <= context.nowMillis()))) {
       return new Result.Refused(Refusal.OVERLOADED, Field.NONE); // It has yet to be ended.
     } else if (pool == null) {
-      long endMillis =
-          Math.max(
-              Pooling.orderOf(part).deadline().epochMillis(),
-              context.nowMillis() + LEAST_WAIT_MILLIS);
-      pool = new WaitingPool(part.client(), stated.id(), context.nowMillis(), endMillis);
+      pool = new WaitingPool(part.client(), stated.id(), context.nowMillis(), endOf(part, context.nowMillis()));
     }
     if (pool.size() + 1 == stated.size()) {
       return open(pool, part, sender);
@@ -230,6 +255,13 @@ public final class Pools {
     remember(part, sender);
     table.add(pool, PoolTable.kept(part));
     return new Result.Accepted(pool.view(part), true);
+  }
+
+  /** By the calendar as it is now. */
+  private long endOf(Command.Instruct part, long begunMillis) {
+    return Math.max(
+        days.timed(Pooling.orderOf(part), begunMillis).deadline().epochMillis(),
+        begunMillis + LEAST_WAIT_MILLIS);
   }
 
   /** If the block is refused, so is its last part, and the others go on waiting. */
@@ -245,6 +277,7 @@ public final class Pools {
     }
     remember(last, sender);
     close(pool);
+    clerk.outrunEarlyControls(pool.client, pool.id);
     return new Result.Accepted(requireNonNull(narrowed(opened, last.reference())), true);
   }
 
@@ -307,6 +340,9 @@ public final class Pools {
     } else if (isLost()) {
       return new Result.Refused(Refusal.PREDATES_LOSS, Field.NONE);
     } else if (!(control instanceof Command.Cancel)) {
+      if (part == null) {
+        clerk.noteEarly(control);
+      }
       return new Result.Refused(Refusal.POOL_INCOMPLETE, Field.NONE);
     }
     if (part == null) {
@@ -351,8 +387,13 @@ public final class Pools {
       // Its block may have settled in the books that were lost, so its id gets no outcome.
       pool.parts().forEach(part -> endPart(pool, part, Status.LOST));
       close(pool);
-    } else {
+      return;
+    }
+    long endMillis = endOf(pool.parts().getFirst(), pool.begunMillis);
+    if (endMillis <= context.nowMillis()) {
       endWhole(pool, Status.EXPIRED);
+    } else {
+      table.postpone(pool, endMillis);
     }
   }
 

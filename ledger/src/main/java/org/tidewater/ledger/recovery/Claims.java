@@ -64,7 +64,7 @@ public record Claims(
                 ? known.status() == Status.LOST && (isSame || isLater)
                 : open.predatesLoss() && !open.hasRecord() && isLater);
     if (mayHaveSettled && order instanceof Order.Settle settle) {
-      Result result = claimNew(request, settle, open, claim.isCertain());
+      Result result = claimUnderEitherSecret(claim, settle, open);
       boolean staysLost =
           isSame
               && result instanceof Result.Refused no
@@ -101,6 +101,32 @@ public record Claims(
     return table.find(request.client(), request.reference()) == null
         ? stateOf(request, false)
         : refuse(whyNot(trace));
+  }
+
+  /** A reallocation does not say whether its block came as a pool, whose secret is another. */
+  private Result claimUnderEitherSecret(
+      Command.Claim claim, Order.Settle order, @Nullable InstructionRow replaced) {
+    Command.Instruct plain = marked(claim.request());
+    Secret ifPooled = claim.ifPooled();
+    if (ifPooled == null || vetting.checkClaim(plain, order).isPresent()) {
+      return claimNew(plain, order, replaced, claim.isCertain());
+    }
+    Command.Instruct pooled = marked(claim.request().withSecret(ifPooled));
+    OldRequest old = OldRequest.of(pooled, order, context.hasher());
+    if (!traces.isAll(traces.findHere(old), old) && !traces.searches().makeRoom()) {
+      return refuse(Refusal.OVERLOADED);
+    }
+    boolean mayBePooled =
+        switch (traces.seek(old)) {
+          case Traces.Legs found -> found.isItsOwn();
+          case Traces.OtherAccounts _, Traces.Sought _ -> true;
+          case null, default -> false;
+        };
+    Result result = claimNew(mayBePooled ? pooled : plain, order, replaced, claim.isCertain());
+    if (!mayBePooled && result instanceof Result.Refused no && no.reason() == Refusal.NOTHING_TO_CLAIM) {
+      traces.forgetSeeks(old);
+    }
+    return result;
   }
 
   /** {@code replaced} is the version that the books have open, if this is a later one. */

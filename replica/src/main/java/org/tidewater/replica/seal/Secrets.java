@@ -1,5 +1,8 @@
 package org.tidewater.replica.seal;
 
+import org.tidewater.protocol.value.Hasher;
+import org.tidewater.ledger.command.Pooling;
+import org.jspecify.annotations.Nullable;
 import java.security.GeneralSecurityException;
 import javax.crypto.Mac;
 import org.tidewater.ledger.command.ByName;
@@ -47,5 +50,21 @@ public final class Secrets {
     fields.writeInt(byName == null ? 0 : byName.amendment());
     mac.update(fields.view());
     return Secret.read(new ByteReader(mac.doFinal()));
+  }
+
+  /**
+   * The secret of a reallocated block, had it come as a pool under this reference. Null for any
+   * other order, whose own form tells.
+   */
+  public @Nullable Secret ifPooled(ClientId client, Reference reference, Order order) {
+    if (order instanceof Order.Settle block
+        && block.reallocation() > 0
+        && block.amendment() == 0
+        && block.needsSecret()
+        && block.securities() != null) {
+      Order.Settle part = block.remarked(Remarks.NONE.in(new Remarks.Pool(reference, 1)));
+      return Pooling.secretOf(block, of(client, reference, part), new Hasher());
+    }
+    return null;
   }
 }

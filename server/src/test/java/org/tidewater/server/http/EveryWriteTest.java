@@ -39,8 +39,6 @@ class EveryWriteTest extends WithClient {
       Map.of(
           "Nothing undoes it, and a copy only repeats it",
           "accounts accounts/batch children card limits/raise instruments",
-          "A late copy only has changes kept again, and loses none",
-          "changes/start",
           "It only records what has settled",
           "claims claims/batch claims/files",
           "CardsTest and RefusedMeansNotDoneTest, at an institution",
@@ -114,7 +112,8 @@ class EveryWriteTest extends WithClient {
         undone(hold + 0, release + 1),
         undone(release + 0, hold + 1),
         undone(priority + "0 {'priority':5}", priority + "1 {'priority':0}"),
-        undone("changes/stop?changes_revision=1", "changes/start").after("changes/start"),
+        undone("changes/start", "changes/stop?changes_revision=2"),
+        undone("changes/stop?changes_revision=1", "changes/start?after_refusal=1").after("changes/start"),
         undone("suspend?suspension_revision=0" + child, "resume?suspension_revision=1" + child),
         undone("resume?suspension_revision=0" + child, "suspend?suspension_revision=1" + child),
         undone("drain?drain_revision=0", "resume?drain_revision=1 {}"),

@@ -1,5 +1,6 @@
 package org.tidewater.server.http;
 
+import org.tidewater.api.json.Wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.server.http.ApiRig.OPERATOR;
@@ -99,6 +100,17 @@ class IsoCopiesTest extends WithClient {
 
     assertThat(client.lookUp("in").join().held()).isTrue();
     assertThat(send(hold)).contains("<Rjctd", "REFE");
+  }
+
+  @Test
+  void aFileForOtherBooksIsAnErrorAndNoRejection() throws Exception {
+    String later = IsoRequests.receipt("new", LocalDate.now(ZoneOffset.UTC).plusDays(2).toString());
+    for (String sent : List.of(later, IsoRequests.cancel("in", "a"))) {
+      assertThat(rig.send(OPERATOR, "POST", "messages", bodyOf(sent), Wire.EPOCH_HEADER, "7").body())
+          .startsWith("{\"error\":{\"code\":\"books_lost\"");
+    }
+    assertThat(rig.send(OPERATOR, "POST", "files?format=sese024", bodyOf(later), Wire.EPOCH_HEADER, "7").body())
+        .startsWith("{\"error\":{\"code\":\"books_lost\"");
   }
 
   @Test

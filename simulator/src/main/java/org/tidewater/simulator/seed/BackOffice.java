@@ -97,7 +97,7 @@ final class BackOffice {
     simulation.fund(DEALER, TopologyBuilder.SHARES, PLENTY);
     simulation.exchangeCards(MANAGER, DEALER);
     simulation.clients().stopFollowing();
-    requests.send(manager, new Command.Watch(client, true, Revision.ANY));
+    requests.send(manager, new Command.Watch(client, true, Revision.ANY, 0));
     requests.awaitAnswers();
     IntStream.rangeClosed(1, dice.between(3, 10)).forEach(this::plan);
     IntStream.range(0, READS).forEach(_ -> requests.later(dice.nextInt(BUSY_MILLIS), this::listen));

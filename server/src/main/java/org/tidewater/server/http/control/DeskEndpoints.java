@@ -73,11 +73,11 @@ public final class DeskEndpoints {
     Write.submit(request.caller(), command, reply);
   }
 
-  /** A late copy of a start does no harm, so only a stop names a revision. */
   public static void watch(Request request, boolean isOn, Reply reply) {
     Revision seen = isOn ? Revision.ANY : request.revision(Field.CHANGES_REVISION);
     Caller caller = request.caller();
-    Write.submit(caller, new Command.Watch(caller.client(), isOn, seen), reply);
+    long afterRefusal = request.number(Wire.AFTER_REFUSAL, 0, Long.MAX_VALUE, 0);
+    Write.submit(caller, new Command.Watch(caller.client(), isOn, seen, afterRefusal), reply);
   }
 
   public static void list(Request request, Reply reply) {

@@ -136,8 +136,12 @@ final class MessageBatch {
     if (!entry.isEmpty()) {
       entry.addFirst(new Command.Provided(premises, read.seen(), entry.size()));
       results = submit(entry).iterator();
-      if (results.next() instanceof Result.Refused no && no.reason() == Refusal.GROUNDS_CHANGED) {
-        return null;
+      if (results.next() instanceof Result.Refused no) {
+        if (no.reason() == Refusal.GROUNDS_CHANGED) {
+          return null;
+        }
+        // As for another epoch or a revoked credential, which says nothing of any instruction.
+        throw new ApiException(caller.explain(no));
       }
     }
     List<ServiceAnswer> answers = new ArrayList<>();

@@ -149,12 +149,13 @@ public final class MessageEndpoint {
       throw inDoubt("another copy of this file has been refused");
     } catch (ApiException | CompletionException e) {
       ApiError error = ApiException.errorOf(e);
-      throw error != null && mayHaveActed ? inDoubt(error.message()) : e;
+      throw error != null && mayHaveActed && error.code() != ErrorCode.BOOKS_LOST ? inDoubt(error.message()) : e;
     }
   }
 
   /** A hold that went ahead of its instruction would use up the reference, so the file stops. */
   private void instruct(FileAnswers answers, Writer out) {
+    FileRows.failIfForOtherBooks(answers);
     mayHaveActed |= answers.putOff() < answers.all().size();
     for (RowVerdict verdict : answers.all()) {
       if (verdict instanceof RowVerdict.Refused row && row.error().retry()) {

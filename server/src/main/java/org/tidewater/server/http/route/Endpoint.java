@@ -308,6 +308,7 @@ public enum Endpoint {
       case EVENT_STREAM -> List.of("after", "client", "rows");
       case CHANGES -> List.of("after", "limit", "client", "iso");
       case CHANGE_STREAM -> List.of("after", "client", "iso");
+      case START_CHANGES -> List.of(Wire.AFTER_REFUSAL);
       case STOP_CHANGES -> List.of("changes_revision");
       case BALANCE_TREE -> List.of("account", "asset", "open", "cursor", "limit", "consistency");
       case BALANCES ->

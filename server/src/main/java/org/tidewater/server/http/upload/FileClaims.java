@@ -70,9 +70,7 @@ final class FileClaims {
     return rows;
   }
 
-  Command.Request of(InstructionRow row, boolean isCertain) {
-    return new Command.Claim(
-        row.pool() == null ? commands.apply(row) : requireNonNull(blocksByRow.get(row.number())),
-        isCertain);
+  Command.Instruct of(InstructionRow row) {
+    return row.pool() == null ? commands.apply(row) : requireNonNull(blocksByRow.get(row.number()));
   }
 }

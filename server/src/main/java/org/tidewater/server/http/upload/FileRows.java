@@ -1,5 +1,6 @@
 package org.tidewater.server.http.upload;
 
+import org.tidewater.files.instruct.RowVerdict;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
@@ -95,6 +96,15 @@ public record FileRows(Screening screening, OptionalLong firstCopyMillis) {
         commands,
         firstCopyMillis,
         this::refuseALateCopy);
+  }
+
+  /** No sese.024 may stand for this error, since its instruction may well have settled. */
+  public static void failIfForOtherBooks(FileAnswers answers) {
+    for (RowVerdict verdict : answers.all()) {
+      if (verdict instanceof RowVerdict.Refused row && row.error().code() == ErrorCode.BOOKS_LOST) {
+        throw new ApiException(row.error());
+      }
+    }
   }
 
   /** The step that answers a malformed file with a sese.024 for each of its instructions. */

@@ -69,6 +69,7 @@ public final class Upload implements Body {
   private final Caller caller;
   private final Reply reply;
   private final Function<InstructionRow, Command.Instruct> commands;
+  private final Function<Command.Instruct, Command.Request> claiming;
   private final OptionalLong firstCopyMillis;
   private final boolean dryRun;
   private final Format format;
@@ -90,11 +91,13 @@ public final class Upload implements Body {
       Request request,
       Reply reply,
       UploadStarts starts,
-      Function<InstructionRow, Command.Instruct> commands) {
+      Function<InstructionRow, Command.Instruct> commands,
+      Function<Command.Instruct, Command.Request> claiming) {
     this.request = request;
     this.caller = request.caller();
     this.reply = reply;
     this.commands = commands;
+    this.claiming = claiming;
     firstCopyMillis = starts.of(request);
     dryRun = request.flag("dry_run");
     format = Objects.requireNonNullElse(request.choice("format", Format.values()), Format.JSON);
@@ -237,8 +240,11 @@ public final class Upload implements Body {
             : null;
     List<InstructionRow> sent = claims == null ? rows : claims.rows();
     Function<InstructionRow, Command.Request> requests =
-        claims == null ? commands::apply : row -> claims.of(row, request.flag(Wire.CERTAIN));
+        claims == null ? commands::apply : claiming.compose(claims::of);
     FileAnswers answers = dryRun ? steps.rehearse(sent, requests) : steps.carryOut(sent, requests);
+    if (format == Format.SESE024) {
+      FileRows.failIfForOtherBooks(answers);
+    }
     answers.write(format, out, new PublishedMarket(caller.rulebook()));
     return new DefaultHttpHeaders()
         .setInt(Wire.ACCEPTED_HEADER, answers.accepted())

@@ -55,12 +55,11 @@ public final class Writes {
       new Write<>(
           InstructionRequest.class,
           longBatches,
-          request -> {
-            boolean isCertain = request.flag(Wire.CERTAIN);
-            return instructions
-                .commands(request)
-                .andThen(old -> new Command.Claim((Command.Instruct) old, isCertain));
-          });
+          request ->
+              instructions
+                  .commands(request)
+                  .andThen(Command.Instruct.class::cast)
+                  .andThen(claiming(request)));
   public final Write<MoveRequest> moves =
       instructing(
           MoveRequest.class,
@@ -94,12 +93,24 @@ public final class Writes {
         (row, caller) -> Orders.settle(row, caller.replica().name(), caller.rulebook()));
   }
 
+  /** Any thread may use the result. */
+  public Function<Command.Instruct, Command.Request> claiming(Request request) {
+    boolean isCertain = request.flag(Wire.CERTAIN);
+    Secrets own = secretsOf(request.caller());
+    return old ->
+        new Command.Claim(old, isCertain, own.ifPooled(old.client(), old.reference(), old.order()));
+  }
+
+  private Secrets secretsOf(Caller caller) {
+    return secrets.computeIfAbsent(caller.replica().name(), keys.andThen(Secrets::new));
+  }
+
   private <T> Function<T, Command.Instruct> commands(
       Request request, Function<T, String> references, BiFunction<T, Caller, Order> orders) {
     Caller caller = request.caller();
     long afterRefusal = request.number(Wire.AFTER_REFUSAL, 0, Long.MAX_VALUE, 0);
     long priority = request.number("priority_revision", 0, Integer.MAX_VALUE, -1);
-    Secrets own = secrets.computeIfAbsent(caller.replica().name(), keys.andThen(Secrets::new));
+    Secrets own = secretsOf(caller);
     return document ->
         instruct(
             own,
