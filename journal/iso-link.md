@@ -18,7 +18,7 @@ The ledger already remembers, for good, the digests of requests whose copies it 
 
 It has one cost.
 
-A first copy that is held up, and is never sent again, can still arrive after its sender's next request. The API's revisions shut that out. The manual says to send a file again before any request that reverses it.
+A first copy that is held up, and is never sent again, can still arrive after its sender's next request. The API's revisions shut that out. The manual says to send a file again before any request that reverses it. The header's `CreDt` now [shuts it out too](bugs/overtaken-release-lifts-hold.md), where a sender gives one.
 
 The first version logged the digests with the command that records a refused file, which the ledger refuses if a card or a rule has changed since the replica's read. The control in the same entry still acted. That was taken for a small cost, since the answer was `unknown_outcome` and the next copy kept the id. It was the very fault that the id is there to stop: with an operator changing a rule, a file of releases that was sent again lifted 25 of 50 later holds. `Command.UseUp` now keeps a digest whatever has changed.
 

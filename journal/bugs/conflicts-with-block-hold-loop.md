@@ -24,3 +24,5 @@ A move, an issue or a redemption is a conflict at once again. A trade or a trans
 ## Test
 
 `AbridgementTest.aConflictDoesNotDecodeTheBlock`, `aMoveUnderTheReferenceOfAnOpenBlockDoesNotReadItAtAll` and `onlyTheWholeBlockRepeatsIt`.
+
+A ledger now keeps the brief order of each open block that has been named, so any number of conflicts, controls and look-ups decode it once. That needed no stored bit. A block that was gathered from a pool is left out, since its list of messages is large. `StatedTermsTest.anOpenBlockIsDecodedOnceHoweverOftenItIsNamed` shows it.
