@@ -19,10 +19,8 @@ A request that is small now reads a block in an [abridged form](../abridged-bloc
 ## It came back in part
 
 `8a0ab5446` removed the rule that an open instruction of another weight is a conflict at once, since a reallocation changes the weight. The same ten batches then stopped writes for 2.3 s on idle cores, against 1.0 s under a plain sale's reference.
-A move, an issue or a redemption is a conflict at once again. A trade or a transfer under an open block's reference still costs the one pass, as it always has if the block is by name. To spare that, the row needs a bit which says that it was reallocated.
+A move, an issue or a redemption is a conflict at once again. For a trade or a transfer, a ledger now keeps the brief order of each open block that has been named, so any number of conflicts, controls and look-ups decode it once. That needed no stored bit. A block that was gathered from a pool still costs a pass each time, since its list of messages is too large to keep twice.
 
 ## Test
 
-`AbridgementTest.aConflictDoesNotDecodeTheBlock`, `aMoveUnderTheReferenceOfAnOpenBlockDoesNotReadItAtAll` and `onlyTheWholeBlockRepeatsIt`.
-
-A ledger now keeps the brief order of each open block that has been named, so any number of conflicts, controls and look-ups decode it once. That needed no stored bit. A block that was gathered from a pool is left out, since its list of messages is large. `StatedTermsTest.anOpenBlockIsDecodedOnceHoweverOftenItIsNamed` shows it.
+`AbridgementTest.aConflictDoesNotDecodeTheBlock`, `aMoveUnderTheReferenceOfAnOpenBlockDoesNotReadItAtAll` and `onlyTheWholeBlockRepeatsIt`, and `StatedTermsTest.anOpenBlockIsDecodedOnceHoweverOftenItIsNamed`.
