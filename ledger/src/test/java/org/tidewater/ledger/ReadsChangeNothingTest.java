@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.command.Premises;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -91,6 +92,7 @@ class ReadsChangeNothingTest {
             new Command.Instruct(
                 CLIENT, new Reference("new"), sale.order(), new Secret(1, 2, 3, 4))),
         new Command.Instruct(CLIENT, new Reference("new"), sale.order(), new Secret(1, 2, 3, 4)),
+        new Premises(CLIENT, List.of(sale.reference()), List.of("digest")),
         Pacer.Ahead.NOTHING);
   }
 

@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import org.tidewater.ledger.config.Limits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.SHARE;
@@ -110,5 +111,26 @@ class StatedTermsTest extends NamedDesks {
 
     assertThat(books.lookUpBriefly(CLIENT, block).order())
         .isSameAs(books.lookUpBriefly(CLIENT, block).order());
+  }
+
+  @Test
+  void aReallocationAddsNoWeightAtTheLimitOfOpenInstructions() {
+    Limits usual = Limits.DEFAULT;
+    TestNetwork small =
+        TestNetwork.standard(
+            new Limits(usual.accounts(), 5, usual.keptInstructions(), usual.keepMillis(), usual.expectsPerChild(),
+                usual.locksPerChild(), usual.unacknowledged(), usual.openAttempts(), usual.postingsMillis(),
+                usual.pageBytes(), usual.memoryMib()));
+    Split funds = Orders.spread(SHARE, Orders.open(small, "alpha", "fund-%d", 100), 1);
+    Order.Settle plain = Orders.sale(TestNetwork.split(SHARE, 100), small.in(60_000), 0);
+    List<Handle> sales = List.of(small.instruct("alpha", plain), small.instruct("alpha", plain));
+    Order block = Reallocation.of(plain, 1, funds, plain.cash());
+
+    List<Result> answers =
+        sales.stream()
+            .map(sale -> small.apply("alpha", new Command.Instruct(CLIENT, sale.first.reference(), block, small.drawSecret())))
+            .toList();
+    assertThat(answers.getFirst()).isInstanceOf(Result.Accepted.class);
+    assertThat(answers.getLast()).extracting("reason").isEqualTo(Refusal.OVERLOADED);
   }
 }

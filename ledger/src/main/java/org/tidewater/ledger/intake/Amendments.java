@@ -1,5 +1,8 @@
 package org.tidewater.ledger.intake;
 
+import org.tidewater.protocol.value.Kind;
+import org.tidewater.ledger.partial.Partials;
+import org.tidewater.ledger.command.PartRule;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -38,7 +41,8 @@ public record Amendments(
     Arrivals arrivals,
     Departures departures,
     Driver driver,
-    PastRefusals refusals) {
+    PastRefusals refusals,
+    Partials partials) {
   /** Whether a request is for another version of an instruction than the one that is here. */
   static boolean concern(@Nullable Instruction current, Order order) {
     return order.amendment() != (current == null ? 0 : current.order().amendment());
@@ -101,11 +105,16 @@ public record Amendments(
             days.handOver(old));
 
     refusals.noteAmendment(request, before);
+    // It may have said NPAR to a release that kept nothing of that.
+    Order.Settle inherited =
+        partials.predatesParts(old) && before.kind() == Kind.TRADE
+            ? before.remarked(before.remarks().splitting(new PartRule(null, true)))
+            : before;
     long age = old.hasListing() ? naming.bequeath(old, request) : Matching.NEW;
     departures.retire(old, false);
     driver.advance(old);
     return arrivals.startByName(
-        request.with(order.amending(before)),
+        request.with(order.amending(inherited)),
         needsApproval ? hold.awaitingApproval(sender) : hold,
         original,
         age,

@@ -112,7 +112,7 @@ public record Intake(
   private Optional<Result.Refused> check(
       Command.Instruct request, @Nullable HashLock drawn, long nowMillis) {
     if (request.order().reallocation() > 0) {
-      return vetting.checkReallocation((Order.Settle) request.order());
+      return vetting.checkReallocation(request);
     }
     Optional<Result.Refused> repeated = claims.checkNew(request);
     return repeated.isPresent() ? repeated : vetting.check(request, drawn, nowMillis);

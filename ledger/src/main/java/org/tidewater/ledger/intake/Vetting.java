@@ -217,8 +217,14 @@ public final class Vetting {
   }
 
   /** Its other terms have passed already. */
-  Optional<Refused> checkReallocation(Order.Settle order) {
-    return checkAccounts(order).or(() -> checkProceeds(order));
+  Optional<Refused> checkReallocation(Command.Instruct request) {
+    Order.Settle order = (Order.Settle) request.order();
+    InstructionRow row = requireNonNull(table.find(request.client(), request.reference()));
+    boolean hasRoom =
+        order.weight() <= row.weight() || footprint.weight() < context.limits().openInstructions();
+    return checkAccounts(order)
+        .or(() -> checkProceeds(order))
+        .or(() -> unless(hasRoom, Refusal.OVERLOADED, Field.NONE));
   }
 
   private Optional<Refused> checkAccounts(Order.Settle order) {

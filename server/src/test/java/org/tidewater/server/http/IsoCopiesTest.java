@@ -114,6 +114,17 @@ class IsoCopiesTest extends WithClient {
   }
 
   @Test
+  void aFileThatHoldsAndReleasesGetsTheSameAnswersWhenItIsSentAgain() throws Exception {
+    client.instruct(receipt).join();
+    String file =
+        IsoRequests.hold("m-1", "in", "a", true) + bodyOf(IsoRequests.hold("m-2", "in", "a", false));
+
+    String first = send(file);
+    assertThat(send(file)).isEqualTo(first).contains("<Cmpltd").doesNotContain("<Rjctd");
+    assertThat(client.lookUp("in").join().holdRevision()).isEqualTo(2);
+  }
+
+  @Test
   void aDrainedLedgerSaysSoUnlessPartOfTheFileHasActed() throws Exception {
     client.instruct(receipt).join();
     client.operator().drain().join();

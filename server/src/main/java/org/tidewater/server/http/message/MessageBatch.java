@@ -63,6 +63,10 @@ final class MessageBatch {
   private final Consistency consistency;
   private final MessageIds ids;
   private final boolean areQueries;
+
+  /** From its first request to the end of the file. */
+  private final List<ServiceRequest> later;
+
   private final List<ServiceRequest> requests = new ArrayList<>();
   private volatile long nowMillis;
 
@@ -72,7 +76,9 @@ final class MessageBatch {
       SideJob job,
       MessageIds ids,
       Consistency ofQueries,
-      List<ServiceRequest> left) {
+      List<ServiceRequest> left,
+      List<ServiceRequest> later) {
+    this.later = later;
     this.caller = caller;
     this.job = job;
     this.ids = ids;
@@ -145,8 +151,19 @@ final class MessageBatch {
       }
     }
     List<ServiceAnswer> answers = new ArrayList<>();
+    List<Command.Request> notes = new ArrayList<>();
     for (Step step : steps) {
-      answers.add(step.answer() != null ? step.answer() : conclude(step, results.next()));
+      ServiceAnswer answer = step.answer() != null ? step.answer() : conclude(step, results.next());
+      answers.add(answer);
+      Command.UseUp note =
+          step.control() == null || answer.isRefusal() ? null : ids.notingDone(step.request(), later);
+      if (note != null) {
+        notes.add(note);
+      }
+    }
+    if (!notes.isEmpty()) {
+      // The controls have their answers. Without these, a copy only goes by the present state.
+      var _ = offer(notes);
     }
     return answers;
   }
@@ -256,6 +273,7 @@ final class MessageBatch {
     }
     return switch (use) {
       case NONE, BY_ANOTHER -> null;
+      case DONE_BEFORE -> new ServiceAnswer.Done(request, state);
       case BY_A_COPY -> answerCopy(request, requireNonNull(found.instruction()), state);
       case OVERTAKEN ->
           new ServiceAnswer.Rejected(
@@ -321,9 +339,12 @@ final class MessageBatch {
     return new Revision(number == null ? 0 : number);
   }
 
+  private Answer<List<Result>> offer(List<Command.Request> entry) {
+    return job.<List<Result>>visit(done -> caller.submit(entry, job::isAwaited, done)).join();
+  }
+
   private List<Result> submit(List<Command.Request> entry) {
-    return switch (job.<List<Result>>visit(done -> caller.submit(entry, job::isAwaited, done))
-        .join()) {
+    return switch (offer(entry)) {
       case Answer.Ok<List<Result>>(List<Result> all) -> all;
       case Answer.Failed<List<Result>>(Failure failure) ->
           throw new ApiException(Refusals.of(failure));

@@ -134,7 +134,7 @@ public final class MessageEndpoint {
     try {
       long done = 0;
       for (int from = 0, to = 0; from < rows.size(); from = to) {
-        request(file.requestsBetween(done, rows.get(from).number()), out);
+        request(file, done, rows.get(from).number(), out);
         // An amendment or a copy must see what became of the message before it.
         Set<String> references = new HashSet<>(Set.of(rows.get(from).instruction().reference()));
         do {
@@ -144,7 +144,7 @@ public final class MessageEndpoint {
             && references.add(rows.get(to).instruction().reference()));
         instruct(steps.carryOut(rows.subList(from, to), commands::apply), out);
       }
-      request(file.requestsBetween(done, Long.MAX_VALUE), out);
+      request(file, done, Long.MAX_VALUE, out);
     } catch (FileException e) {
       throw inDoubt("another copy of this file has been refused");
     } catch (ApiException | CompletionException e) {
@@ -167,10 +167,12 @@ public final class MessageEndpoint {
     refused += answers.refused();
   }
 
-  private void request(List<ServiceRequest> requests, Writer out) {
+  private void request(ServiceFile file, long after, long before, Writer out) {
+    List<ServiceRequest> requests = file.requestsBetween(after, before);
+    List<ServiceRequest> all = requests.isEmpty() ? requests : file.requestsBetween(after, Long.MAX_VALUE);
     for (int from = 0; from < requests.size(); ) {
       MessageBatch batch =
-          new MessageBatch(caller, job, ids, consistency, requests.subList(from, requests.size()));
+          new MessageBatch(caller, job, ids, consistency, requests.subList(from, requests.size()), all.subList(from, all.size()));
       for (ServiceAnswer answer : batch.carryOut(silent)) {
         answer.write(out, Instant.ofEpochMilli(batch.nowMillis()), market);
         refused += answer.isRefusal() ? 1 : 0;

@@ -1,5 +1,6 @@
 package org.tidewater.server.http.message;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -23,6 +24,8 @@ record MessageIds(ClientId client, long afterRefusal) {
   enum Use {
     NONE,
     BY_A_COPY,
+    /** By a copy that was carried out, in a file that went on to reverse it. */
+    DONE_BEFORE,
     BY_ANOTHER,
     /** Its client made a later one of its kind for that instruction, which came first. */
     OVERTAKEN,
@@ -41,7 +44,7 @@ record MessageIds(ClientId client, long afterRefusal) {
       return Use.BY_ANOTHER;
     } else if (isUsed(place(request), books)) {
       // A long message takes several entries, and its copy goes on where it stopped.
-      return Use.BY_A_COPY;
+      return isUsed(done(request), books) ? Use.DONE_BEFORE : Use.BY_A_COPY;
     }
     return request.madeMillis() > 0
             && request.madeMillis() < books.stampOn(client, digest(series(request)))
@@ -72,6 +75,21 @@ record MessageIds(ClientId client, long afterRefusal) {
         .distinct()
         .map(name -> new Command.UseUp(client, digest(name)))
         .toList();
+  }
+
+  /**
+   * For one that has been carried out. Null unless its own file asks for something else later, so
+   * that the instruction's state could not show a second copy of the file that it was.
+   */
+  Command.@Nullable UseUp notingDone(ServiceRequest request, List<ServiceRequest> later) {
+    boolean isReversed =
+        isKept(request)
+            && later.stream()
+                .anyMatch(next ->
+                    next.reference().equals(request.reference())
+                        && next.asks().getClass() == request.asks().getClass()
+                        && !next.asks().equals(request.asks()));
+    return isReversed ? new Command.UseUp(client, digest(done(request))) : null;
   }
 
   /** For those that go to the ledger. */
@@ -108,7 +126,7 @@ record MessageIds(ClientId client, long afterRefusal) {
         || request.asks() instanceof ServiceRequest.Prioritise;
   }
 
-  /** The ledger stores the digests of these five, so they may never be spelt another way. */
+  /** The ledger stores the digests of these six, so they may never be spelt another way. */
   private static String id(ServiceRequest request) {
     return "sese.030\n" + request.messageId();
   }
@@ -119,6 +137,10 @@ record MessageIds(ClientId client, long afterRefusal) {
 
   private static String place(ServiceRequest request) {
     return request.place() + "\n" + message(request);
+  }
+
+  private static String done(ServiceRequest request) {
+    return "done\n" + place(request);
   }
 
   private static String series(ServiceRequest request) {
