@@ -81,8 +81,11 @@ class AbridgementTest {
 
     assertThat(root.apply(net.nowMillis, move))
         .isEqualTo(new Result.Refused(Refusal.REFERENCE_CONFLICT, Field.REFERENCE));
+    ByteWriter stored = new ByteWriter();
+    OrderCodec.write(block, stored);
+    byte[] bytes = stored.toArray();
     assertThat(allocatedBy(() -> root.apply(net.nowMillis, move)))
-        .isLessThan(allocatedBy(() -> root.lookUpBriefly(CLIENT, reference)) / 4);
+        .isLessThan(allocatedBy(() -> OrderCodec.read(new ByteReader(bytes), Abridgement.BRIEF)) / 4);
   }
 
   @ParameterizedTest
