@@ -85,7 +85,8 @@ class AbridgementTest {
     OrderCodec.write(block, stored);
     byte[] bytes = stored.toArray();
     assertThat(allocatedBy(() -> root.apply(net.nowMillis, move)))
-        .isLessThan(allocatedBy(() -> OrderCodec.read(new ByteReader(bytes), Abridgement.BRIEF)) / 4);
+        .isLessThan(
+            allocatedBy(() -> OrderCodec.read(new ByteReader(bytes), Abridgement.BRIEF)) / 4);
   }
 
   @ParameterizedTest

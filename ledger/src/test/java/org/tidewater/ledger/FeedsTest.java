@@ -31,7 +31,8 @@ import org.tidewater.protocol.value.Leg;
 /** What a client that has asked is told, in order. */
 class FeedsTest extends NamedDesks {
   private Result watch(String ledger, boolean isOn, Revision seen) {
-    return net.apply(ledger, new Command.Watch(CLIENT, isOn, seen, net.ledgers.get(ledger).lastRefusal(CLIENT)));
+    return net.apply(
+        ledger, new Command.Watch(CLIENT, isOn, seen, net.ledgers.get(ledger).lastRefusal(CLIENT)));
   }
 
   private Change.Page page(String ledger, long after) {

@@ -1,8 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.protocol.value.SettlementDate;
-import org.tidewater.ledger.rulebook.BusinessCalendar;
-import org.tidewater.ledger.command.Until;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
@@ -47,11 +44,14 @@ import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.command.Until;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Hasher;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
+import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.value.Tag;
 import org.tidewater.protocol.value.Ticket;
 
@@ -461,7 +461,9 @@ class PoolsTest extends LostSpanFixture {
     parts.forEach(this::send);
     Order.Settle block = ((Order.Settle) named("pool").order()).remarked(Remarks.NONE);
     Command.Instruct last =
-        request("pool", Reallocation.of(block, 1, Split.of(SHARE, new Amount(40), OTHER), block.cash()));
+        request(
+            "pool",
+            Reallocation.of(block, 1, Split.of(SHARE, new Amount(40), OTHER), block.cash()));
     send(last);
     sell();
     net.pass(10_000);
@@ -491,7 +493,10 @@ class PoolsTest extends LostSpanFixture {
   @Test
   void anIncompletePoolEndsAtTheCalendarsCutOffThoughThatIsPastMidnightInUtc() {
     SettlementDate day = SettlementDate.ofDay(net.nowMillis / SettlementDate.DAY_MILLIS + 1);
-    send(changed(part("a", OTHER, 30, 2), one -> one.deferred(day, false).ending(new Until.CutOff(day))));
+    send(
+        changed(
+            part("a", OTHER, 30, 2),
+            one -> one.deferred(day, false).ending(new Until.CutOff(day))));
     int six = 18 * 3_600;
     publish(
         new BusinessCalendar(

@@ -1,6 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.command.Premises;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -18,6 +17,7 @@ import org.tidewater.ledger.archive.FinishedListing;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Premises;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.link.Link;

@@ -1,6 +1,5 @@
 package org.tidewater.ledger;
 
-import org.tidewater.ledger.config.Limits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.SHARE;
@@ -22,6 +21,7 @@ import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.config.Limits;
 
 /** A term that a request states is used, or the request is refused. */
 class StatedTermsTest extends NamedDesks {
@@ -118,9 +118,18 @@ class StatedTermsTest extends NamedDesks {
     Limits usual = Limits.DEFAULT;
     TestNetwork small =
         TestNetwork.standard(
-            new Limits(usual.accounts(), 5, usual.keptInstructions(), usual.keepMillis(), usual.expectsPerChild(),
-                usual.locksPerChild(), usual.unacknowledged(), usual.openAttempts(), usual.postingsMillis(),
-                usual.pageBytes(), usual.memoryMib()));
+            new Limits(
+                usual.accounts(),
+                5,
+                usual.keptInstructions(),
+                usual.keepMillis(),
+                usual.expectsPerChild(),
+                usual.locksPerChild(),
+                usual.unacknowledged(),
+                usual.openAttempts(),
+                usual.postingsMillis(),
+                usual.pageBytes(),
+                usual.memoryMib()));
     Split funds = Orders.spread(SHARE, Orders.open(small, "alpha", "fund-%d", 100), 1);
     Order.Settle plain = Orders.sale(TestNetwork.split(SHARE, 100), small.in(60_000), 0);
     List<Handle> sales = List.of(small.instruct("alpha", plain), small.instruct("alpha", plain));
@@ -128,7 +137,11 @@ class StatedTermsTest extends NamedDesks {
 
     List<Result> answers =
         sales.stream()
-            .map(sale -> small.apply("alpha", new Command.Instruct(CLIENT, sale.first.reference(), block, small.drawSecret())))
+            .map(sale ->
+                small.apply(
+                    "alpha",
+                    new Command.Instruct(
+                        CLIENT, sale.first.reference(), block, small.drawSecret())))
             .toList();
     assertThat(answers.getFirst()).isInstanceOf(Result.Accepted.class);
     assertThat(answers.getLast()).extracting("reason").isEqualTo(Refusal.OVERLOADED);

@@ -43,7 +43,11 @@ public final class CommandCodec {
         }
       }
       case Command.Claim claim ->
-          write(claim.request(), out.writeByte(CLAIM).writeBoolean(claim.isCertain()).writeNullable(claim.ifPooled(), Secret::write));
+          write(
+              claim.request(),
+              out.writeByte(CLAIM)
+                  .writeBoolean(claim.isCertain())
+                  .writeNullable(claim.ifPooled(), Secret::write));
       case Command.InEpoch sent ->
           write(sent.request(), out.writeByte(IN_EPOCH).writeLong(sent.epoch()));
       case Command.InOrder list -> {
@@ -170,9 +174,11 @@ public final class CommandCodec {
     throw new MalformedException("only a request has an epoch");
   }
 
-  private static Command readClaim(boolean isCertain, @Nullable Secret ifPooled, int form, ByteReader in) {
+  private static Command readClaim(
+      boolean isCertain, @Nullable Secret ifPooled, int form, ByteReader in) {
     return switch (form) {
-      case 2, 8, TAGGED, AFTER_REFUSAL -> new Command.Claim(readInstruct(form, in), isCertain, ifPooled);
+      case 2, 8, TAGGED, AFTER_REFUSAL ->
+          new Command.Claim(readInstruct(form, in), isCertain, ifPooled);
       default -> throw new MalformedException("only an instruction is claimed");
     };
   }
@@ -216,7 +222,9 @@ public final class CommandCodec {
       case 44 -> new Command.Provided(Premises.read(in), in.readInt(), in.readInt());
       case 47 -> new Command.TurnedAway(ClientId.read(in), in.readString(), in.readInt());
       case 48 -> new Command.UseUp(ClientId.read(in), in.readString());
-      case 49 -> new Command.Watch(ClientId.read(in), in.readBoolean(), Revision.read(in), in.readVarint());
+      case 49 ->
+          new Command.Watch(
+              ClientId.read(in), in.readBoolean(), Revision.read(in), in.readVarint());
       case 3 -> ControlCodec.read(in);
       case ACCESS -> AccessCodec.read(in);
       case 4 -> new Command.ClearAlarms(Revision.read(in));

@@ -1,8 +1,5 @@
 package org.tidewater.ledger.intake;
 
-import org.tidewater.protocol.value.Kind;
-import org.tidewater.ledger.partial.Partials;
-import org.tidewater.ledger.command.PartRule;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -13,6 +10,7 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.OrderCodec;
+import org.tidewater.ledger.command.PartRule;
 import org.tidewater.ledger.command.Reallocation;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
@@ -28,6 +26,8 @@ import org.tidewater.ledger.lifecycle.Departures;
 import org.tidewater.ledger.matching.Matching;
 import org.tidewater.ledger.naming.Naming;
 import org.tidewater.ledger.naming.Revocations;
+import org.tidewater.ledger.partial.Partials;
+import org.tidewater.protocol.value.Kind;
 
 /**
  * An amendment is a whole instruction under the reference of an unmatched one. Its number orders it

@@ -1,11 +1,9 @@
 package org.tidewater.ledger.intake;
 
-import org.tidewater.ledger.instruction.HoldState;
-import org.tidewater.ledger.archive.Subject;
-import org.tidewater.ledger.command.Revision;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.archive.Subject;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
@@ -16,8 +14,10 @@ import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
+import org.tidewater.ledger.instruction.HoldState;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.InstructionTable;
 import org.tidewater.ledger.lifecycle.Changes;

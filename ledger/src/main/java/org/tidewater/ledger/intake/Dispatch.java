@@ -65,7 +65,8 @@ public record Dispatch(
       case Command.TurnedAway refused -> remember(refused);
       case Command.UseUp used -> refusals.note(used);
       case Command.Stamp stamp -> refusals.note(stamp);
-      case Command.Watch change -> refusals.guard(change, feeds.isOnFor(change.client()), () -> feeds.change(change));
+      case Command.Watch change ->
+          refusals.guard(change, feeds.isOnFor(change.client()), () -> feeds.change(change));
       case Command.Admit admit -> admit(admit.child());
       case Carding.Revoke revoke -> refusals.guard(revoke, () -> counterparties.change(revoke));
       case Carding.Add add when !counterparties.trusts(add.card()) ->

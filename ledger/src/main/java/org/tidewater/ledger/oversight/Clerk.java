@@ -1,9 +1,9 @@
 package org.tidewater.ledger.oversight;
 
-import org.tidewater.ledger.command.Control;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Reference;

@@ -1,6 +1,5 @@
 package org.tidewater.ledger.pool;
 
-import org.tidewater.ledger.calendar.Days;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -14,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.StoredRefusal;
 import org.tidewater.ledger.archive.Subject;
+import org.tidewater.ledger.calendar.Days;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
@@ -243,7 +243,9 @@ public final class Pools {
     if (!table.isEmpty() && (isLost() || (pool != null && pool.endMillis <= context.nowMillis()))) {
       return new Result.Refused(Refusal.OVERLOADED, Field.NONE); // It has yet to be ended.
     } else if (pool == null) {
-      pool = new WaitingPool(part.client(), stated.id(), context.nowMillis(), endOf(part, context.nowMillis()));
+      pool =
+          new WaitingPool(
+              part.client(), stated.id(), context.nowMillis(), endOf(part, context.nowMillis()));
     }
     if (pool.size() + 1 == stated.size()) {
       return open(pool, part, sender);

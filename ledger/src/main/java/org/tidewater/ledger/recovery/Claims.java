@@ -123,7 +123,9 @@ public record Claims(
           case null, default -> false;
         };
     Result result = claimNew(mayBePooled ? pooled : plain, order, replaced, claim.isCertain());
-    if (!mayBePooled && result instanceof Result.Refused no && no.reason() == Refusal.NOTHING_TO_CLAIM) {
+    if (!mayBePooled
+        && result instanceof Result.Refused no
+        && no.reason() == Refusal.NOTHING_TO_CLAIM) {
       traces.forgetSeeks(old);
     }
     return result;

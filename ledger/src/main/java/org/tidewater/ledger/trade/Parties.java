@@ -299,7 +299,8 @@ public final class Parties {
     // Requests.
     PastRefusals refusals = new PastRefusals(archive);
     Amendments amendments =
-        new Amendments(table, days, naming, revocations, arrivals, departures, driver, refusals, partials);
+        new Amendments(
+            table, days, naming, revocations, arrivals, departures, driver, refusals, partials);
     Reallocations reallocations = new Reallocations(table, changes, partials.policies());
     References references =
         new References(

@@ -1,15 +1,15 @@
 package org.tidewater.replica.seal;
 
-import org.tidewater.protocol.value.Hasher;
-import org.tidewater.ledger.command.Pooling;
-import org.jspecify.annotations.Nullable;
 import java.security.GeneralSecurityException;
 import javax.crypto.Mac;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Pooling;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Remarks;
+import org.tidewater.protocol.value.Hasher;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;

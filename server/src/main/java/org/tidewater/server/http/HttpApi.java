@@ -147,7 +147,9 @@ public final class HttpApi {
   Body expect(Request request, Reply reply) {
     Caller caller = request.caller();
     return switch (request.endpoint()) {
-      case UPLOAD, CLAIM_FILE -> new Upload(request, reply, uploadStarts, writes.ofRows(request), writes.claiming(request));
+      case UPLOAD, CLAIM_FILE ->
+          new Upload(
+              request, reply, uploadStarts, writes.ofRows(request), writes.claiming(request));
       default -> new ShortBody(caller.quota(), body -> read(request, body, reply));
     };
   }

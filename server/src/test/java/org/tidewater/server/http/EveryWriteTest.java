@@ -113,7 +113,8 @@ class EveryWriteTest extends WithClient {
         undone(release + 0, hold + 1),
         undone(priority + "0 {'priority':5}", priority + "1 {'priority':0}"),
         undone("changes/start", "changes/stop?changes_revision=2"),
-        undone("changes/stop?changes_revision=1", "changes/start?after_refusal=1").after("changes/start"),
+        undone("changes/stop?changes_revision=1", "changes/start?after_refusal=1")
+            .after("changes/start"),
         undone("suspend?suspension_revision=0" + child, "resume?suspension_revision=1" + child),
         undone("resume?suspension_revision=0" + child, "suspend?suspension_revision=1" + child),
         undone("drain?drain_revision=0", "resume?drain_revision=1 {}"),

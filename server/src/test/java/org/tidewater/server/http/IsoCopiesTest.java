@@ -1,6 +1,5 @@
 package org.tidewater.server.http;
 
-import org.tidewater.api.json.Wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.server.http.ApiRig.OPERATOR;
@@ -16,6 +15,7 @@ import org.tidewater.api.json.InstructionField;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.api.json.SupplyRequest;
+import org.tidewater.api.json.Wire;
 import org.tidewater.ledger.command.ApprovalRule;
 import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.ClientId;
@@ -106,10 +106,14 @@ class IsoCopiesTest extends WithClient {
   void aFileForOtherBooksIsAnErrorAndNoRejection() throws Exception {
     String later = IsoRequests.receipt("new", LocalDate.now(ZoneOffset.UTC).plusDays(2).toString());
     for (String sent : List.of(later, IsoRequests.cancel("in", "a"))) {
-      assertThat(rig.send(OPERATOR, "POST", "messages", bodyOf(sent), Wire.EPOCH_HEADER, "7").body())
+      assertThat(
+              rig.send(OPERATOR, "POST", "messages", bodyOf(sent), Wire.EPOCH_HEADER, "7").body())
           .startsWith("{\"error\":{\"code\":\"books_lost\"");
     }
-    assertThat(rig.send(OPERATOR, "POST", "files?format=sese024", bodyOf(later), Wire.EPOCH_HEADER, "7").body())
+    assertThat(
+            rig.send(
+                    OPERATOR, "POST", "files?format=sese024", bodyOf(later), Wire.EPOCH_HEADER, "7")
+                .body())
         .startsWith("{\"error\":{\"code\":\"books_lost\"");
   }
 
@@ -117,7 +121,8 @@ class IsoCopiesTest extends WithClient {
   void aFileThatHoldsAndReleasesGetsTheSameAnswersWhenItIsSentAgain() throws Exception {
     client.instruct(receipt).join();
     String file =
-        IsoRequests.hold("m-1", "in", "a", true) + bodyOf(IsoRequests.hold("m-2", "in", "a", false));
+        IsoRequests.hold("m-1", "in", "a", true)
+            + bodyOf(IsoRequests.hold("m-2", "in", "a", false));
 
     String first = send(file);
     assertThat(send(file)).isEqualTo(first).contains("<Cmpltd").doesNotContain("<Rjctd");

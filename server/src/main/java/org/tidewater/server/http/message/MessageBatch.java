@@ -156,7 +156,9 @@ final class MessageBatch {
       ServiceAnswer answer = step.answer() != null ? step.answer() : conclude(step, results.next());
       answers.add(answer);
       Command.UseUp note =
-          step.control() == null || answer.isRefusal() ? null : ids.notingDone(step.request(), later);
+          step.control() == null || answer.isRefusal()
+              ? null
+              : ids.notingDone(step.request(), later);
       if (note != null) {
         notes.add(note);
       }

@@ -149,7 +149,9 @@ public final class MessageEndpoint {
       throw inDoubt("another copy of this file has been refused");
     } catch (ApiException | CompletionException e) {
       ApiError error = ApiException.errorOf(e);
-      throw error != null && mayHaveActed && error.code() != ErrorCode.BOOKS_LOST ? inDoubt(error.message()) : e;
+      throw error != null && mayHaveActed && error.code() != ErrorCode.BOOKS_LOST
+          ? inDoubt(error.message())
+          : e;
     }
   }
 
@@ -169,10 +171,17 @@ public final class MessageEndpoint {
 
   private void request(ServiceFile file, long after, long before, Writer out) {
     List<ServiceRequest> requests = file.requestsBetween(after, before);
-    List<ServiceRequest> all = requests.isEmpty() ? requests : file.requestsBetween(after, Long.MAX_VALUE);
+    List<ServiceRequest> all =
+        requests.isEmpty() ? requests : file.requestsBetween(after, Long.MAX_VALUE);
     for (int from = 0; from < requests.size(); ) {
       MessageBatch batch =
-          new MessageBatch(caller, job, ids, consistency, requests.subList(from, requests.size()), all.subList(from, all.size()));
+          new MessageBatch(
+              caller,
+              job,
+              ids,
+              consistency,
+              requests.subList(from, requests.size()),
+              all.subList(from, all.size()));
       for (ServiceAnswer answer : batch.carryOut(silent)) {
         answer.write(out, Instant.ofEpochMilli(batch.nowMillis()), market);
         refused += answer.isRefusal() ? 1 : 0;

@@ -1,6 +1,5 @@
 package org.tidewater.server.http.message;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -8,6 +7,7 @@ import java.text.Normalizer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.files.iso.ServiceRequest;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.ClientId;

@@ -1,6 +1,5 @@
 package org.tidewater.server.http.upload;
 
-import org.tidewater.files.instruct.RowVerdict;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.tidewater.files.Problem;
 import org.tidewater.files.instruct.ApiRules;
 import org.tidewater.files.instruct.FileAnswers;
 import org.tidewater.files.instruct.InstructionRow;
+import org.tidewater.files.instruct.RowVerdict;
 import org.tidewater.files.iso.Sese024;
 import org.tidewater.files.iso.Writer;
 import org.tidewater.ledger.LedgerReader;
