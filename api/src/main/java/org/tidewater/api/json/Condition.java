@@ -77,7 +77,8 @@ public record Condition(
    * @param suspensionRevision rises each time that the child is suspended or resumed
    * @param gap absent until the neighbour has answered a ledger that is not serving, or a child has
    *     claimed to be ahead of one that is
-   * @param excused true if a restored ledger does not wait for this child, or it is still suspended for that, and otherwise absent
+   * @param excused true if a restored ledger does not wait for this child, or it is still suspended
+   *     for that, and otherwise absent
    * @param unwitnessed true if a restored ledger has had an answer that proves nothing, since the
    *     neighbour is restored or frozen too, and otherwise absent
    * @param keepsTooLittle true at the leader of a rebuild, if this neighbour's postings do not go

@@ -174,7 +174,9 @@ public final class Outage {
         .say(
             "If that ledger is being rebuilt, it waits for this one. Then, or if it will not return, vouch for these disks. That loses nothing if the replicas never stopped, or run on the very disks that they last wrote to:")
         .run(lines.at("vouch", "--replica " + leader, "--disk-is-current"))
-        .say("Only if these disks may be old, and that ledger has lost its own, rebuild this one too" + funds(now))
+        .say(
+            "Only if these disks may be old, and that ledger has lost its own, rebuild this one too"
+                + funds(now))
         .run(rebuild(now));
   }
 

@@ -64,7 +64,10 @@ class AfterLossTest {
              "links": [{"neighbour": "fund", "sent": 0, "acknowledged": 0, "received": 0, "suspended": true, "excused": %s}],
              "loss": {"epoch": 7, "from": "2030-01-31T03:00:00Z", "until": "2030-01-31T04:00:00Z"}}
             """
-                .formatted(isRecent, isRecent ? "\"restored\": 1" : "", kind == Kind.EXCUSED ? true : null),
+                .formatted(
+                    isRecent,
+                    isRecent ? "\"restored\": 1" : "",
+                    kind == Kind.EXCUSED ? true : null),
             Condition.class);
     Suspense empty =
         Json.MAPPER.readValue("{\"leg_count\": 0, \"held\": [], \"unheard\": []}", Suspense.class);

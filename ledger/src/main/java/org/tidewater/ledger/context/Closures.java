@@ -1,6 +1,7 @@
 package org.tidewater.ledger.context;
 
 import static java.util.Objects.requireNonNullElse;
+
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -123,7 +124,13 @@ public final class Closures {
     return Section.ofRecord(
         "closures",
         Stored.class,
-        () -> new Stored(drain, new TreeMap<>(suspensions), holdsCards, keepsAllPostings, new TreeMap<>(excusedAt)),
+        () ->
+            new Stored(
+                drain,
+                new TreeMap<>(suspensions),
+                holdsCards,
+                keepsAllPostings,
+                new TreeMap<>(excusedAt)),
         stored -> {
           drain = stored.drain();
           holdsCards = stored.holdsCards();

@@ -114,7 +114,10 @@ public final class Conditions {
         child && fresh ? ledger.closures().of(neighbour).revision().number() : null,
         child ? ledger.recordsOf(neighbour) : null,
         gap(ledger, neighbour),
-        ledger.recovery().isExcused(neighbour) || (ledger.recovery().isServing() && ledger.closures().isExcused(neighbour)) ? true : null,
+        ledger.recovery().isExcused(neighbour)
+                || (ledger.recovery().isServing() && ledger.closures().isExcused(neighbour))
+            ? true
+            : null,
         ledger.recovery().isUnwitnessed(neighbour) ? true : null,
         replica.tooLateFor().contains(neighbour) ? true : null,
         replica.isSilent(neighbour) ? true : null,
