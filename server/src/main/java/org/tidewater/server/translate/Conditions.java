@@ -104,6 +104,10 @@ public final class Conditions {
     LedgerReader ledger = replica.inspect();
     LedgerName neighbour = link.neighbour();
     boolean child = !ledger.config().trusts(neighbour);
+    boolean isExcused =
+        ledger.recovery().isServing()
+            ? ledger.closures().isExcused(neighbour)
+            : ledger.recovery().isExcused(neighbour);
 
     return new Condition.LinkCondition(
         neighbour.value(),
@@ -114,10 +118,7 @@ public final class Conditions {
         child && fresh ? ledger.closures().of(neighbour).revision().number() : null,
         child ? ledger.recordsOf(neighbour) : null,
         gap(ledger, neighbour),
-        ledger.recovery().isExcused(neighbour)
-                || (ledger.recovery().isServing() && ledger.closures().isExcused(neighbour))
-            ? true
-            : null,
+        isExcused ? true : null,
         ledger.recovery().isUnwitnessed(neighbour) ? true : null,
         replica.tooLateFor().contains(neighbour) ? true : null,
         replica.isSilent(neighbour) ? true : null,
