@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * @param totalsRevision rises each time that this is set
  * @param openRecords EXPECTs and locks, its own and its children's
  * @param limits those that an operator can raise, as they are now
+ * @param used how much is used of those limits at which it refuses its own clients
+ * @param hearsActions false if it may have a part in a corporate action that it has not been told
+ *     of, since a ledger above it may be too old to pass one on
  * @param loss absent if the ledger has never lost work
  */
 public record Condition(
@@ -43,6 +46,8 @@ public record Condition(
     int openInstructions,
     int openRecords,
     Map<String, Integer> limits,
+    @Nullable Map<String, Long> used,
+    @Nullable Boolean hearsActions,
     List<LinkCondition> links,
     @Nullable Cover keeper,
     @Nullable Loss loss) {

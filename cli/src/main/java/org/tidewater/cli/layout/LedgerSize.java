@@ -12,12 +12,12 @@ import org.tidewater.ledger.config.Limit;
  */
 public record LedgerSize(long accounts, long holdings, long sidesADay) {
   /** With a name of 32 characters, and one holding. */
-  private static final int ACCOUNT_BYTES = 98;
+  public static final int ACCOUNT_BYTES = 98;
 
-  private static final int HOLDING_BYTES = 56;
+  public static final int HOLDING_BYTES = 56;
 
   /** What an account takes besides once it has a second holding. */
-  private static final int TABLE_BYTES = 80;
+  public static final int TABLE_BYTES = 80;
 
   private static final int OPEN_INSTRUCTION_BYTES = 1_800;
 

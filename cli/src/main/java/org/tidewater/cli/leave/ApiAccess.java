@@ -8,10 +8,13 @@ import java.io.InputStream;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import javax.xml.xpath.XPathExpressionException;
+import javax.xml.xpath.XPathFactory;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.BalanceRequest;
 import org.tidewater.api.client.InstructionFilter;
@@ -21,6 +24,7 @@ import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.Approval;
 import org.tidewater.api.json.BalancePage;
+import org.tidewater.api.json.Condition;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.CorporateAction;
 import org.tidewater.api.json.ErrorCode;
@@ -33,6 +37,7 @@ import org.tidewater.api.json.OpenAccount;
 import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.Statement;
 import org.tidewater.ledger.command.AccountPath;
+import org.xml.sax.InputSource;
 
 /** Reaches a ledger through its API. */
 record ApiAccess(LedgerClient api, String client) implements LedgerAccess {
@@ -49,13 +54,11 @@ record ApiAccess(LedgerClient api, String client) implements LedgerAccess {
   }
 
   @Override
-  public Holdings holdings(@Nullable String top) throws IOException {
+  public Holdings holdings(@Nullable String top, Consistency consistency) throws IOException {
+    BalanceRequest all = BalanceRequest.TOTALS.withAccount(top).withLevels(AccountPath.MAX_SEGMENTS);
     BalancePage page;
     try {
-      page =
-          api.snapshots()
-              .balances(
-                  BalanceRequest.TOTALS.withAccount(top).withLevels(AccountPath.MAX_SEGMENTS));
+      page = api.snapshots().balances(consistency == Consistency.FRESH ? all : all.asItStands());
     } catch (CompletionException e) {
       ApiError error = ApiException.errorOf(e);
       if (error == null || error.code() != ErrorCode.UNKNOWN_ACCOUNT) {
@@ -83,9 +86,10 @@ record ApiAccess(LedgerClient api, String client) implements LedgerAccess {
   }
 
   @Override
-  public List<Posting> postings(String account) throws IOException {
+  public List<Posting> postings(String account, Consistency consistency) throws IOException {
+    var request = new StatementRequest(account, null, null, null, Statement.Format.JSON, consistency);
     Statement statement;
-    try (InputStream body = api.history().statement(StatementRequest.of(account)).join()) {
+    try (InputStream body = api.history().statement(request).join()) {
       statement = Json.MAPPER.readValue(body, Statement.class);
     }
     List<Posting> all = new ArrayList<>();
@@ -111,6 +115,30 @@ record ApiAccess(LedgerClient api, String client) implements LedgerAccess {
     String ticket =
         one.ticket() != null ? one.ticket() : requireNonNull(one.instruction()).ticket();
     return new Open(one.client(), one.reference(), one.status(), ticket);
+  }
+
+  @Override
+  public Optional<String> anyPending() throws IOException {
+    try (InputStream body = api.snapshots().pending(null, Consistency.FRESH).join()) {
+      String first =
+          XPathFactory.newDefaultInstance()
+              .newXPath()
+              .evaluate("//*[local-name()='AcctOwnrTxId']", new InputSource(body));
+      return first.isEmpty() ? Optional.empty() : Optional.of(first);
+    } catch (XPathExpressionException e) {
+      throw new IOException("what is pending at " + ledger() + " did not arrive whole", e);
+    }
+  }
+
+  @Override
+  public boolean hearsActions() {
+    return requireNonNull(api.operator().freshCondition().join().hearsActions());
+  }
+
+  @Override
+  public Room room() {
+    Condition now = api.operator().freshCondition().join();
+    return new Room(now.ledger(), now.limits(), requireNonNull(now.used()));
   }
 
   @Override

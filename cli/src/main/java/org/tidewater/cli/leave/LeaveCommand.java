@@ -120,9 +120,10 @@ public final class LeaveCommand extends LedgerCommand {
   }
 
   private void requireInstitution(Condition ledger) throws IOException {
-    if (ledger.funds() == null) {
-      throw new IOException(
-          ledger.ledger() + " is not an institution's ledger, or has yet to be upgraded");
+    if (ledger.hearsActions() == null) {
+      throw new IOException(ledger.ledger() + " must first be upgraded to 0.7.0");
+    } else if (ledger.funds() == null) {
+      throw new IOException(ledger.ledger() + " is not an institution's ledger");
     }
     boolean isFund = ledger.links().stream().filter(link -> link.suspended() == null).count() == 1;
     if (isFund && !disclosesFund && !goesBack) {

@@ -4,19 +4,18 @@ import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.math.BigDecimal;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.tidewater.api.json.ApiError;
-import org.tidewater.api.json.CorporateAction;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.MoveRequest;
 import org.tidewater.cli.leave.LedgerAccess.Holdings;
@@ -35,9 +34,6 @@ final class Leaving {
   /** As long as a second person has to approve. */
   private static final Duration TIME_TO_SETTLE = Duration.ofDays(1);
 
-  /** What is in transit at a record time earns its proceeds there, and not for its owners. */
-  private static final Duration CLEAR_OF_RECORD_TIMES = Duration.ofHours(1);
-
   private static final int MOST_GATHERINGS = 3;
 
   /** Each ledger opens this group for itself. */
@@ -54,6 +50,7 @@ final class Leaving {
   private final Transit out;
   private final Transit in;
   private final Transfers transfers;
+  private final Dividends dividends;
   private final String run;
   private final InstantSource clock;
   private final Consumer<String> progress;
@@ -71,6 +68,7 @@ final class Leaving {
     this.out = Transit.out(old, next);
     this.in = Transit.in(old, next);
     this.transfers = new Transfers(out, in, patience);
+    this.dividends = new Dividends(old, next);
     this.run = run;
     this.clock = clock;
     this.progress = progress;
@@ -124,6 +122,7 @@ final class Leaving {
     Holdings all = old.holdings(null);
     requireReady(all);
     List<Position> held = toGather(all);
+    dividends.whyUnsure().ifPresent(why -> progress.accept("it could not finish yet: " + why));
     return "%d accounts would be opened, and %d positions would go in %d transfers"
         .formatted(
             toOpen(all).size(), held.size(), held.stream().map(Position::asset).distinct().count());
@@ -191,20 +190,13 @@ final class Leaving {
 
   private void requireReady(Holdings all) throws IOException {
     requireNothingElsewhere(all);
-    List<Open> open = old.instructions(null);
-    if (!open.isEmpty()) {
-      throw new IOException(describe(open));
+    Optional<String> open = openWork();
+    if (open.isPresent()) {
+      throw new IOException(open.get());
     }
-    Instant clear = clock.instant().plus(CLEAR_OF_RECORD_TIMES);
-    for (CorporateAction action : old.corporateActions()) {
-      if (action.status() == CorporateAction.Status.ANNOUNCED
-          && hasPosition(action)
-          && Instant.parse(action.terms().recordDate()).isBefore(clear)) {
-        throw new IOException(
-            "the record time of %s is at %s, within an hour; run this again once it is recorded"
-                .formatted(action.terms().id(), action.terms().recordDate()));
-      }
-    }
+    dividends.requireClearOfRecordTimes(all, clock.instant());
+    // As it stands, since a question to the new parents would tell them when gathering began.
+    next.room().require(next.holdings(null, Consistency.AS_IT_STANDS), toOpen(all), arrivals(all));
   }
 
   private void requireNothingElsewhere(Holdings all) throws IOException {
@@ -231,19 +223,8 @@ final class Leaving {
                       : "run this again"));
     }
     left.addAll(leftInTransit());
-    List<Open> open = old.instructions(null);
-    if (!open.isEmpty()) {
-      left.add(describe(open));
-    }
-    for (CorporateAction action : old.corporateActions()) {
-      if ((hasPosition(action) || action.unconfirmed() != null)
-          && (action.status() == CorporateAction.Status.RECORDED
-              || action.status() == CorporateAction.Status.DUE)) {
-        left.add(
-            "%s is yet to be paid, at %s; run this again afterwards"
-                .formatted(action.terms().id(), old.ledger()));
-      }
-    }
+    openWork().ifPresent(left::add);
+    left.addAll(dividends.unpaid());
     return left;
   }
 
@@ -260,10 +241,18 @@ final class Leaving {
     return left;
   }
 
-  private String describe(List<Open> open) {
-    return "%s has %d open instructions, such as %s of the client %s; let them settle, or cancel them"
-        .formatted(
-            old.ledger(), open.size(), open.getFirst().reference(), open.getFirst().client());
+  private Optional<String> openWork() throws IOException {
+    List<Open> open = old.instructions(null);
+    if (open.isEmpty()) {
+      return old.anyPending()
+          .map(one ->
+              "%s has messages that wait for the rest of their pool, such as %s; let them settle, or cancel them"
+                  .formatted(old.ledger(), one));
+    }
+    return Optional.of(
+        "%s has %d open instructions, such as %s of the client %s; let them settle, or cancel them"
+            .formatted(
+                old.ledger(), open.size(), open.getFirst().reference(), open.getFirst().client()));
   }
 
   private static String ofAnotherMove(Position one, LedgerAccess at) {
@@ -271,8 +260,10 @@ final class Leaving {
         .formatted(one, at.ledger());
   }
 
-  private static boolean hasPosition(CorporateAction action) {
-    return action.position() != null && new BigDecimal(action.position()).signum() != 0;
+  private static List<Position> arrivals(Holdings all) {
+    return toGather(all).stream()
+        .map(one -> new Position(placeOf(one.account()), one.asset(), one.amount()))
+        .toList();
   }
 
   private static List<Position> toGather(Holdings all) {

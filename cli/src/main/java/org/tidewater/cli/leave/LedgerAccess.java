@@ -3,7 +3,9 @@ package org.tidewater.cli.leave;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.CorporateAction;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionStatus;
@@ -12,7 +14,7 @@ import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.OpenAccount;
 import org.tidewater.api.json.Receipt;
 
-/** The old ledger or the new one, as one client of its operator's sees it. Every read is fresh. */
+/** The old ledger or the new one, as one client of its operator's sees it. A read is fresh unless it says otherwise. */
 interface LedgerAccess {
   /** A balance that is not zero. */
   record Position(String account, String asset, BigDecimal amount) {
@@ -42,18 +44,34 @@ interface LedgerAccess {
   String client();
 
   /** At or under this account, which need not exist. Null is the whole ledger. */
-  Holdings holdings(@Nullable String top) throws IOException;
+  Holdings holdings(@Nullable String top, Consistency consistency) throws IOException;
+
+  default Holdings holdings(@Nullable String top) throws IOException {
+    return holdings(top, Consistency.FRESH);
+  }
 
   /** Oldest first, from one snapshot. They add up to the account's balances. */
-  List<Posting> postings(String account) throws IOException;
+  List<Posting> postings(String account, Consistency consistency) throws IOException;
+
+  default List<Posting> postings(String account) throws IOException {
+    return postings(account, Consistency.FRESH);
+  }
 
   /** Those that name this account, or with null all. */
   List<Open> instructions(@Nullable String account) throws IOException;
+
+  /** The reference of something that is open for securities. It may wait for the rest of its pool. */
+  Optional<String> anyPending() throws IOException;
 
   /** The references of this client's that wait for a second person. */
   List<String> unapproved();
 
   List<CorporateAction> corporateActions();
+
+  /** False if {@link #corporateActions} may lack one that concerns this ledger. */
+  boolean hearsActions();
+
+  Room room();
 
   List<ItemResult<OpenAccount>> open(List<String> accounts);
 

@@ -11,11 +11,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.tidewater.api.json.ApiError;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.ItemResult;
 import org.tidewater.api.json.MoveRequest;
@@ -149,7 +152,7 @@ record Transit(LedgerAccess books, String account) {
                 .formatted(one.reference(), one.client(), books.ledger(), account));
       }
     }
-    List<Posting> postings = books.postings(account);
+    List<Posting> postings = postingsDespiteSuspense();
     Set<String> done = postings.stream().map(Transit::handedOutBy).collect(toSet());
     List<Share> due = shares.stream().filter(one -> !done.contains(one.id())).toList();
     Map<String, BigDecimal> spare = sums(postings);
@@ -157,12 +160,28 @@ record Transit(LedgerAccess books, String account) {
     for (var one : spare.entrySet()) {
       if (one.getValue().signum() < 0) {
         throw new IOException(
-            "%s at %s lacks %s %s of what it owes the accounts; its statement shows why"
+            "%s at %s lacks %s %s of what it owes the accounts; its statement shows why, or after a loss 'suspense list' does"
                 .formatted(
                     account, books.ledger(), one.getValue().abs().toPlainString(), one.getKey()));
       }
     }
     return due;
+  }
+
+  /**
+   * After a loss, a debit in suspense refuses fresh reads, and may wait for the very shares that
+   * are here. An old statement is safe, since each share is paid under its own reference.
+   */
+  private List<Posting> postingsDespiteSuspense() throws IOException {
+    try {
+      return books.postings(account);
+    } catch (CompletionException e) {
+      ApiError error = ApiException.errorOf(e);
+      if (error == null || error.code() != ErrorCode.IN_SUSPENSE || !account.startsWith(IN)) {
+        throw e;
+      }
+      return books.postings(account, Consistency.AS_IT_STANDS);
+    }
   }
 
   static void open(LedgerAccess books, List<String> accounts) throws IOException {

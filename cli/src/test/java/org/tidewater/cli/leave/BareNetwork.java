@@ -10,13 +10,19 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.ApiException;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.CorporateAction;
+import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionState;
 import org.tidewater.api.json.ItemResult;
+import org.tidewater.api.json.Json;
 import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.OpenAccount;
 import org.tidewater.api.json.Receipt;
@@ -31,6 +37,8 @@ import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.config.LedgerConfig;
+import org.tidewater.ledger.config.Rules;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.posting.StatementQuery;
@@ -47,11 +55,14 @@ import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageCodec;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteWriter;
+import org.tidewater.server.translate.Alarms;
+import org.tidewater.server.translate.Conditions;
 import org.tidewater.server.translate.InstructionViews;
 import org.tidewater.server.translate.Orders;
 import org.tidewater.server.translate.Refusals;
@@ -81,7 +92,21 @@ final class BareNetwork {
   private final Map<String, Ledger> ledgers = new LinkedHashMap<>();
   private final Random secrets = new Random(1);
 
+  /** What each ledger lists as its corporate actions. */
+  final Map<String, List<CorporateAction>> actions = new LinkedHashMap<>();
+
+  /** The limits that each ledger reports, where they are not its real ones. */
+  final Map<String, Integer> limits = new LinkedHashMap<>();
+
+  /** The ledger that refuses fresh balances and statements, as with a debit in suspense. */
+  String inSuspense = "";
+
   BareNetwork() {
+    this("");
+  }
+
+  /** The ledger of this name speaks what 0.5.0 does. */
+  BareNetwork(String outdated) {
     Topology topology =
         new Topology(
             List.of(
@@ -94,7 +119,9 @@ final class BareNetwork {
                 member("old", LedgerKind.INSTITUTION, "old-custodian", "old-bank"),
                 member("new", LedgerKind.INSTITUTION, "new-custodian", "new-bank")));
     for (LedgerName name : topology.names()) {
-      ledgers.put(name.value(), new Ledger(new LedgerConfigs(topology).of(name)));
+      LedgerConfig config = new LedgerConfigs(topology).of(name);
+      Rules old = new Rules(0, new Dialect(1, Dialect.PRIVATE_LEVEL, 1, 1));
+      ledgers.put(name.value(), new Ledger(name.value().equals(outdated) ? config.under(old) : config));
       apply(name.value(), new Command.SealKey(drawSecret()));
     }
   }
@@ -221,9 +248,18 @@ final class BareNetwork {
       return ledger;
     }
 
+    private Ledger balances(Consistency consistency) {
+      if (consistency == Consistency.AS_IT_STANDS) {
+        return BareNetwork.this.ledger(name);
+      } else if (name.equals(inSuspense)) {
+        throw new CompletionException(new ApiException(ErrorCode.IN_SUSPENSE, null, "a debit"));
+      }
+      return fresh();
+    }
+
     @Override
-    public Holdings holdings(@Nullable String top) {
-      Ledger ledger = fresh();
+    public Holdings holdings(@Nullable String top, Consistency consistency) {
+      Ledger ledger = balances(consistency);
       List<AccountPath> leaves =
           ledger.accounts(top == null ? null : new AccountPath(top), null, Integer.MAX_VALUE);
       List<Position> positions = new ArrayList<>();
@@ -241,9 +277,9 @@ final class BareNetwork {
     }
 
     @Override
-    public List<Posting> postings(String account) {
+    public List<Posting> postings(String account, Consistency consistency) {
       var query = new StatementQuery(new AccountPath(account), null, 0, Long.MAX_VALUE);
-      StatementReader reader = new StatementReader(fresh().postings(), query);
+      StatementReader reader = new StatementReader(balances(consistency).postings(), query);
       List<Posting> all = new ArrayList<>();
       for (JournalLine.Posting one; (one = reader.nextMovement()) != null; ) {
         Cause.Origin origin = one.cause().origin();
@@ -284,7 +320,31 @@ final class BareNetwork {
 
     @Override
     public List<CorporateAction> corporateActions() {
-      return List.of();
+      return actions.getOrDefault(name, List.of());
+    }
+
+    @Override
+    public Optional<String> anyPending() {
+      return Optional.empty();
+    }
+
+    @Override
+    public boolean hearsActions() {
+      return Conditions.hearsActions(BareNetwork.this.ledger(name));
+    }
+
+    @Override
+    public Room room() {
+      Ledger ledger = BareNetwork.this.ledger(name);
+      Map<String, Integer> most = new LinkedHashMap<>();
+      Map<String, Long> used = new LinkedHashMap<>();
+      Alarms.useOfLimits(ledger, ledger.health(nowMillis))
+          .forEach((limit, use) -> {
+            most.put(Json.name(limit), ledger.limits().of(limit));
+            used.put(Json.name(limit), use);
+          });
+      most.putAll(limits);
+      return new Room(name, most, used);
     }
 
     @Override

@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -112,6 +114,10 @@ class LeaveTest {
     live.succeed("transfer --ledger alder --reference due --asset USD --amount 1 --to " + ACCOUNT);
     assertThat(live.fail(leave)).contains("1 open instructions, such as due");
     live.succeed("cancel --ledger alder due");
+
+    live.succeed("instruct --ledger alder " + firstOfAPool());
+    assertThat(live.fail(leave)).contains("the rest of their pool, such as first");
+    live.succeed("cancel --ledger alder first");
 
     live.succeed(
         "corporate-action announce div-1 --ledger meridian --currency USD --paying-ledger cedar --rate 0.0037 --record-date 30s --isin "
@@ -224,6 +230,24 @@ class LeaveTest {
             live.client(HARBOR).operator().condition().join().links().stream()
                 .anyMatch(link -> link.closed() != null && link.acknowledged() < link.sent()));
     live.succeed("drain --ledger harbor-custody --wait=60");
+  }
+
+  private static Path firstOfAPool() throws IOException {
+    return Files.writeString(
+        folder.resolve("first.xml"),
+        """
+        <Document xmlns="urn:iso:std:iso:20022:tech:xsd:sese.023.001.11"><SctiesSttlmTxInstr>
+        <TxId>first</TxId>
+        <SttlmTpAndAddtlParams><SctiesMvmntTp>RECE</SctiesMvmntTp><Pmt>FREE</Pmt></SttlmTpAndAddtlParams>
+        <NbCounts><TtlNb><CurInstrNb>1</CurInstrNb><TtlOfLkdInstrs>2</TtlOfLkdInstrs></TtlNb></NbCounts>
+        <Lnkgs><PrcgPos><Cd>WITH</Cd></PrcgPos><Ref><PoolId>block</PoolId></Ref></Lnkgs>
+        <TradDtls><SttlmDt><Dt><Dt>%s</Dt></Dt></SttlmDt></TradDtls>
+        <FinInstrmId><ISIN>%s</ISIN></FinInstrmId>
+        <QtyAndAcctDtls><SttlmQty><Qty><Unit>10</Unit></Qty></SttlmQty><SfkpgAcct><Id>%s</Id></SfkpgAcct></QtyAndAcctDtls>
+        <SttlmParams><SctiesTxTp><Cd>TRAD</Cd></SctiesTxTp></SttlmParams>
+        </SctiesSttlmTxInstr></Document>
+        """
+            .formatted(LocalDate.now(ZoneOffset.UTC).plusDays(2), SHARES, ACCOUNT));
   }
 
   private static ProcessHandle startLeaving() throws IOException {

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tidewater.api.json.CorporateAction;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.ItemResult;
 import org.tidewater.api.json.MoveRequest;
@@ -49,13 +50,20 @@ class LeavingTest {
 
   /** An institution with its totals split unevenly among some accounts. */
   private static final class House {
-    final BareNetwork net = new BareNetwork();
-    final LedgerAccess old = net.books("old", "operator");
-    final LedgerAccess next = net.books("new", "operator");
+    final BareNetwork net;
+    final LedgerAccess old;
+    final LedgerAccess next;
     final List<Position> before;
     private int runs;
 
     House(int accounts) throws IOException {
+      this(accounts, new BareNetwork());
+    }
+
+    House(int accounts, BareNetwork net) throws IOException {
+      this.net = net;
+      old = net.books("old", "operator");
+      next = net.books("new", "operator");
       ASSETS.forEach(asset -> net.fund(asset, TOTAL));
       List<String> names = IntStream.range(0, accounts).mapToObj(at -> "fund/" + at).toList();
       old.open(names);
@@ -250,6 +258,62 @@ class LeavingTest {
     desk.cancel("awaited");
     assertThat(house.leave()).isEmpty();
     house.assertMoved();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"old-custodian", "csd"})
+  void underALedgerTooOldToTellOfADividendItIsNeverComplete(String outdated) throws IOException {
+    House house = new House(2, new BareNetwork(outdated));
+
+    assertThat(house.leave()).singleElement().asString().contains("cannot tell whether it is owed");
+    house.assertMoved();
+  }
+
+  @Test
+  void itKeepsClearOfARecordTimeThatOnlyTheNewLedgerHasHeardOf() throws IOException {
+    House house = new House(2, new BareNetwork("old-custodian"));
+    String soon = house.net.now().plusSeconds(600).toString();
+    var terms =
+        new CorporateAction.Terms(
+            "div-1", CorporateAction.Type.DIVIDEND, SHARES.code(), CASH.code(), "1", soon, soon, null, null);
+    var announced =
+        new CorporateAction(
+            terms, CorporateAction.Status.ANNOUNCED, false, null, "0", null, null, null, null, null, null);
+    house.net.actions.put("new", List.of(announced));
+
+    assertThatThrownBy(house::leave).hasMessageContaining("the record time of div-1");
+    assertThat(house.old.holdings(null).positions()).isEqualTo(house.before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"accounts", "memory_mib"})
+  void itDoesNotBeginUnlessTheNewLedgerHasRoom(String limit) throws IOException {
+    House house = new House(20);
+    house.net.limits.put(limit, 1);
+    Leaving trial = new Leaving(house.old, house.next, "trial", house.net::now, PATIENCE, _ -> {});
+
+    String advice = assertThatThrownBy(trial::rehearse).actual().getMessage();
+    assertThatThrownBy(house::leave).hasMessageContaining("--raise " + limit).hasMessage(advice);
+    assertThat(house.old.holdings(null).positions()).isEqualTo(house.before);
+
+    int needed = Integer.parseInt(String.valueOf(advice).replaceAll("\\D", ""));
+    house.net.limits.put(limit, needed);
+    assertThat(house.leave()).isEmpty();
+    assertThat(house.next.room().used().get(limit)).isLessThanOrEqualTo(needed);
+  }
+
+  @Test
+  void positionsReachTheirAccountsThoughADebitIsInSuspense() throws IOException {
+    House house = new House(2);
+    house.leaveWhileCutOff();
+    house.net.cutOffUntilMillis = 0;
+    house.net.pass(30_000);
+    house.net.inSuspense = "new";
+
+    assertThatThrownBy(house::leave).hasMessageContaining("in_suspense");
+    house.net.inSuspense = "";
+    house.assertMoved();
+    assertThat(house.leave()).isEmpty();
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.tidewater.server.translate;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.api.json.Condition;
 import org.tidewater.api.json.Consistency;
@@ -10,13 +11,16 @@ import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Loss;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.config.Branch;
 import org.tidewater.ledger.config.Limit;
 import org.tidewater.ledger.config.Limits;
 import org.tidewater.ledger.config.Role;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.view.Health;
+import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.Replica;
 import org.tidewater.replica.answer.Fitness;
 
@@ -53,6 +57,8 @@ public final class Conditions {
         health.openInstructions(),
         health.expects() + health.locks(),
         limits(ledger.limits()),
+        used(ledger, health),
+        hearsActions(ledger),
         ledger.links().all().stream().map(link -> link(replica, link, fresh)).toList(),
         LedgerViews.cover(replica.keeper()),
         loss(ledger));
@@ -98,6 +104,21 @@ public final class Conditions {
       byName.put(Json.name(limit), limits.of(limit));
     }
     return byName;
+  }
+
+  private static Map<String, Long> used(LedgerReader ledger, Health health) {
+    Map<String, Long> byName = new TreeMap<>();
+    Alarms.useOfLimits(ledger, health).forEach((limit, used) -> byName.put(Json.name(limit), used));
+    return byName;
+  }
+
+  /** An idle link says nothing of its level, but a ledger with one has never held a security. */
+  public static boolean hearsActions(LedgerReader ledger) {
+    Branch branch = ledger.config().securities();
+    LedgerName parent = branch == null ? null : branch.parent();
+    return parent == null
+        || ledger.links().get(parent).received() == 0
+        || ledger.levels().route(Tree.SECURITIES) >= Dialect.THIRD_LEVEL;
   }
 
   private static Condition.LinkCondition link(Replica replica, Link link, boolean fresh) {
