@@ -55,7 +55,8 @@ record ApiAccess(LedgerClient api, String client) implements LedgerAccess {
 
   @Override
   public Holdings holdings(@Nullable String top, Consistency consistency) throws IOException {
-    BalanceRequest all = BalanceRequest.TOTALS.withAccount(top).withLevels(AccountPath.MAX_SEGMENTS);
+    BalanceRequest all =
+        BalanceRequest.TOTALS.withAccount(top).withLevels(AccountPath.MAX_SEGMENTS);
     BalancePage page;
     try {
       page = api.snapshots().balances(consistency == Consistency.FRESH ? all : all.asItStands());
@@ -87,7 +88,8 @@ record ApiAccess(LedgerClient api, String client) implements LedgerAccess {
 
   @Override
   public List<Posting> postings(String account, Consistency consistency) throws IOException {
-    var request = new StatementRequest(account, null, null, null, Statement.Format.JSON, consistency);
+    var request =
+        new StatementRequest(account, null, null, null, Statement.Format.JSON, consistency);
     Statement statement;
     try (InputStream body = api.history().statement(request).join()) {
       statement = Json.MAPPER.readValue(body, Statement.class);

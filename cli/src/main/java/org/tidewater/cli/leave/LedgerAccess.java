@@ -14,7 +14,10 @@ import org.tidewater.api.json.MoveRequest;
 import org.tidewater.api.json.OpenAccount;
 import org.tidewater.api.json.Receipt;
 
-/** The old ledger or the new one, as one client of its operator's sees it. A read is fresh unless it says otherwise. */
+/**
+ * The old ledger or the new one, as one client of its operator's sees it. A read is fresh unless it
+ * says otherwise.
+ */
 interface LedgerAccess {
   /** A balance that is not zero. */
   record Position(String account, String asset, BigDecimal amount) {
@@ -60,7 +63,9 @@ interface LedgerAccess {
   /** Those that name this account, or with null all. */
   List<Open> instructions(@Nullable String account) throws IOException;
 
-  /** The reference of something that is open for securities. It may wait for the rest of its pool. */
+  /**
+   * The reference of something that is open for securities. It may wait for the rest of its pool.
+   */
   Optional<String> anyPending() throws IOException;
 
   /** The references of this client's that wait for a second person. */

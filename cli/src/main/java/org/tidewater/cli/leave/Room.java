@@ -39,9 +39,11 @@ record Room(String ledger, Map<String, Integer> limits, Map<String, Long> used) 
           (long) toOpen.size() * LedgerSize.ACCOUNT_BYTES
               + toHold.values().stream()
                   .filter(count -> count > 1)
-                  .mapToLong(count -> LedgerSize.TABLE_BYTES + (count - 1) * LedgerSize.HOLDING_BYTES)
+                  .mapToLong(
+                      count -> LedgerSize.TABLE_BYTES + (count - 1) * LedgerSize.HOLDING_BYTES)
                   .sum();
-      // Use is rounded down. Moves are taken beyond the accounts' share, which covers an error here.
+      // Use is rounded down. Moves are taken beyond the accounts' share, which covers an error
+      // here.
       long mib = used(Limit.MEMORY_MIB) + 1 + (bytes >> 20);
       require(Limit.MEMORY_MIB, Math.ceilDiv(100 * mib, Memory.ACCOUNTS_PERCENT));
     }

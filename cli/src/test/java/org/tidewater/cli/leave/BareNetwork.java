@@ -121,7 +121,8 @@ final class BareNetwork {
     for (LedgerName name : topology.names()) {
       LedgerConfig config = new LedgerConfigs(topology).of(name);
       Rules old = new Rules(0, new Dialect(1, Dialect.PRIVATE_LEVEL, 1, 1));
-      ledgers.put(name.value(), new Ledger(name.value().equals(outdated) ? config.under(old) : config));
+      ledgers.put(
+          name.value(), new Ledger(name.value().equals(outdated) ? config.under(old) : config));
       apply(name.value(), new Command.SealKey(drawSecret()));
     }
   }

@@ -275,10 +275,28 @@ class LeavingTest {
     String soon = house.net.now().plusSeconds(600).toString();
     var terms =
         new CorporateAction.Terms(
-            "div-1", CorporateAction.Type.DIVIDEND, SHARES.code(), CASH.code(), "1", soon, soon, null, null);
+            "div-1",
+            CorporateAction.Type.DIVIDEND,
+            SHARES.code(),
+            CASH.code(),
+            "1",
+            soon,
+            soon,
+            null,
+            null);
     var announced =
         new CorporateAction(
-            terms, CorporateAction.Status.ANNOUNCED, false, null, "0", null, null, null, null, null, null);
+            terms,
+            CorporateAction.Status.ANNOUNCED,
+            false,
+            null,
+            "0",
+            null,
+            null,
+            null,
+            null,
+            null,
+            null);
     house.net.actions.put("new", List.of(announced));
 
     assertThatThrownBy(house::leave).hasMessageContaining("the record time of div-1");
