@@ -67,6 +67,6 @@ The hub waits for the root's second answer, so a root that stops finds it still 
 A root on old disks serves until one witness can speak: a child that is down for over a second, or one that runs 0.5.0, or an institution whose hub has yet to be rebuilt.
 In that time it hears exactly what sound books would beside a child that is only down, so by the model it must serve in both cases or wait in both. A hub that goes on without that institution shows no seal either, and suspends it as before.
 
-`RestoredTogetherTest.norWhileThatChildIsCutOff` shows it, and is expected to fail.
+The model's last design [has since been built](outcomes-wait.md), and closes that for all but a covered cash root's trades.
 
 A child that is ahead only by messages that settle nothing has no proof. The root serves, with `child_ahead`, and nothing that it says is false.

@@ -16,16 +16,19 @@ A delivery between an institution and its fund ledger moves no link to a parent.
 
 The fund ledger does know. But a child's word stops no ledger, and only a root has a [seal](../root-seal.md) by which a child can prove its word.
 
-## Why it is open
+## Fix
 
-It was found in the last hour, and each remedy changes the protocol, so it needs the model first. None was tried.
+[A decision waits for its witness](../outcomes-wait.md). An internal settlement reaches a fund about 45 ms later, and not at all while the institution reaches neither parent.
 
-| Option | What it would cost |
-|---|---|
-| An institution stops on its own fund ledger's word | A fund ledger that lies could freeze its institution. A fund ledger that is down still says nothing |
-| Institutions seal what they settle, as roots do | The same gap while the fund ledger is down, as [at a root](old-root-serves-without-witness.md) |
-| An uncovered institution's messages to its fund ledgers wait for the bookmark, as its answers do | Up to one beat for each such message, and only while it is uncovered. It also works while the fund ledger is down, so it is the one to try first |
+A tester's script, `mixed/old-institution-says-expired`, had shown the same on real processes, with no race: the gap stayed open while the parents were out of reach.
+
+Both seeds were traced at 57aff34f9.
+
+| Seed | What the old disks lacked | Now |
+|---|---|---|
+| 50300 | One SETTLED to the fund, which had left 66 ms before the blow | A settlement that the institution decided leaves only once old disks would halt |
+| 51987 | One message from the fund, and the LOCKED that answered it. Nothing had settled | The institution still serves with that link shut, and says nothing false. The oracle allowed that only at a root, and now allows it wherever no settlement was lost |
 
 ## Test
 
-`RestoredTogetherTest.norBeforeTheyHaveOne`, in `simulator`. It is expected to fail. The case before it shows that a bookmark closes the gap. The oracle has no allowance for this, so a seed that meets it fails.
+`WitnessTest`, in `simulator`. `oldBooksHaltIfAChildHasBookedWhatTheyLack` is the first seed's case, and `anInstitutionThatLosesOnlyAMatchServesAndSaysNothingFalse` the second's.

@@ -14,14 +14,13 @@ The root hears just what sound books would hear beside a child that is only down
 
 ## Fix
 
-[None](../root-seal.md#what-is-left), unless every restarted root waits for every child.
+[A decision waits for its witness](../outcomes-wait.md), which for a root is the other root. No payment or free delivery leaves before the other root's bookmark reaches it, and no trade's cash while the cash root is uncovered. Those take about 45 ms longer, and wait while the other root is down.
 
-Take two histories in which a root restarts while one child is down. In the first its disks are current. In the second they are older, and lack a transfer that only that child saw. The root has the same disks and hears the same bytes in both, so it does the same in both. If it waits, any one participant that is down stops the whole network after every restart of a root. If it serves, it is wrong in the second history.
+No rule at the start could have done it. A root that restarts while one child is down hears the same bytes whether its disks are current or lack what only that child saw.
 
-Holding back only the instructions that were open does not help. The lost transfer may have been instructed after the old disks' time, and its payer could then spend the same shares again.
-
-What removes the second history is a witness outside the root's machines before each outcome leaves. That is what a keeper is, so a root that is covered does not have this fault.
+**What is left.** A covered cash root pays for a trade as soon as its keeper has the decision, and tells the depository at the same moment. It can still refund that trade if its machines and its keeper go back together, the depository has heard neither DECIDED nor a later bookmark, and every child that was paid is silent at the start.
+To wait for the bookmark there too is one line in `Unwitnessed`, and would put a beat on every trade.
 
 ## Test
 
-`RestoredTogetherTest.norWhileThatChildIsCutOff`, in `simulator`. It is expected to fail.
+`WitnessTest`, in `simulator`. `norDoesOneThatGoesBackWithItsKeeper` shows what is left, and is expected to fail.

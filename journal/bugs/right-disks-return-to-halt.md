@@ -20,9 +20,9 @@ They used to stop as diverged until then. A halted replica's greeting now gives 
 The start is then judged as if an operator had moved that disk aside, so disks that only look right halt in their turn. The halted replica stops as diverged, and keeps its data.
 A right disk that is still in a minority waits, if it has later work than the halted books. The disks can so be put back one at a time. This rule is not in `model/start.pml`, whose logs have no terms.
 
-**What is left.** A disk with no later work than the halted books looks like a follower that was down during the halt. If it comes back alone, it joins them. It also takes over a loss that no leader has answered for yet.
-The ledger then needs `--accept-local-loss`, though it lacks nothing.
+A disk with just the halted books' work at first joined them if it came back alone, since it looks like a follower that was down during the halt. The ledger then needed `--accept-local-loss`, though it lacked nothing.
+It now waits too. The cost is that such a follower stays `probing` until the loss is accepted or an operator vouches for it.
 
 ## Test
 
-`LostDisksTest.twoRightDisksServeBesideOneThatHasHalted` and the three after it. `KeptKnownIssuesTest.aRightDiskThatIsPutBackAloneDoesNotTakeOverAHalt` is expected to fail.
+`LostDisksTest.twoRightDisksServeBesideOneThatHasHalted` and the three after it, and `HaltedGroupTest.aRightDiskThatIsPutBackAloneDoesNotTakeOverAHalt`.
