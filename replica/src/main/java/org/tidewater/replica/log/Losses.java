@@ -50,7 +50,7 @@ public record Losses(Map<Loss, Integer> terms) {
 
   /** The first term whose leader comes after them all. */
   public int nextTerm() {
-    return terms.values().stream().reduce(-1, Math::max) + 1;
+    return terms.isEmpty() ? 0 : Collections.max(terms.values()) + 1;
   }
 
   public void write(ByteWriter out) {

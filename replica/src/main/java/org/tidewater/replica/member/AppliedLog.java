@@ -49,6 +49,10 @@ final class AppliedLog {
   private long timerMillis;
   private boolean timerKnown;
   private Position mark;
+
+  /** The last work that these books have applied, which the mark may be yet to reach. */
+  private Position lastWork = Position.START;
+
   private Position lastFilled;
   private LodgedWork lodged;
 
@@ -75,6 +79,7 @@ final class AppliedLog {
 
   void adopt(LogReplay replay) {
     ledger = replay.ledger();
+    lastWork = Position.START;
     fixtures = new Fixtures();
     ahead = new ReadAhead(background);
     applied = replay.applied();
@@ -167,12 +172,15 @@ final class AppliedLog {
         (submission, results) -> {
           lastBatchIndex = entry.index();
           if (!results.isEmpty()) {
-            raiseMark(entry.position());
+            worked(entry.position());
           }
           listener.applied(submission, results);
         });
     if (ledger.newsCount() != outcomes) {
-      raiseMark(entry.position());
+      worked(entry.position());
+    }
+    if (lastWork.isAfter(mark) && !mayBeADeadEnd()) {
+      mark = lastWork;
     }
     lineage = lineage.advance(applied, entry.position());
     applied = entry.position();
@@ -184,9 +192,16 @@ final class AppliedLog {
     crossCheck.applied(applied, digest);
   }
 
-  private void raiseMark(Position work) {
-    mark = work.isAfter(mark) ? work : mark;
+  private void worked(Position work) {
+    lastWork = work;
     lodged.worked(work.index());
+  }
+
+  /** Such books tell nobody of their work, and a mark from them would condemn the right disks. */
+  private boolean mayBeADeadEnd() {
+    Recovery recovery = ledger.recovery();
+    return recovery.stage() == Recovery.Stage.HALTED
+        || context.store().losses().nextTerm() > recovery.protection().startedTerm();
   }
 
   LodgedWork lodged() {

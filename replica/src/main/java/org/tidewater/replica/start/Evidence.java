@@ -90,9 +90,9 @@ public record Evidence(Own own, Peers peers, Keeper keeper, boolean vouched) {
         .orElse(null);
   }
 
-  /** Whether peers have halted without work that these books have. */
+  /** Whether peers have halted without these books, which have all their work. */
   boolean isAheadOfAHalt() {
-    return missedHalts().anyMatch(halt -> own.millis() > halt.millis());
+    return missedHalts().anyMatch(halt -> own.millis() >= halt.millis());
   }
 
   private Stream<ReplicaStanding.Halt> missedHalts() {
