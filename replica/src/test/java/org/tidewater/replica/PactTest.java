@@ -14,6 +14,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.answer.KeeperStatus.State;
 import org.tidewater.replica.answer.ReplicaStatus.Phase;
+import org.tidewater.replica.wire.Envelope;
 import org.tidewater.replica.wire.Frame;
 import org.tidewater.replica.wire.PeerMessage;
 
@@ -118,6 +119,54 @@ class PactTest extends KeptNetwork {
     // The keeper's run would stand in only after two seconds.
     assertThat(rig.runUntil(() -> followers.getLast().status().isCaughtUp())).isLessThan(2_000);
     assertServes(SELLER, "two", "one");
+  }
+
+  @Test
+  void anEmptyDiskRejoinsThoughTheKeeperWasStoppedMeanwhile() {
+    List<Machine> followers = rig.followers(SELLER);
+    kill(followers.getFirst());
+    open(SELLER, "one");
+    kill(followers.getLast());
+    rig.run(3_000);
+    keeper.stop();
+    keeper.start();
+
+    followers.getLast().restartWith(new MemoryDisk());
+
+    assertServes(SELLER, "two", "one");
+  }
+
+  @Test
+  void aDeadLeadersAppendThatIsPassedOnLateIsNoSignOfLife() {
+    long sinceMillis = rig.nowMillis;
+    open(RESERVE, "one");
+    rig.run(500);
+    Frame.Peer append = lastFrame(leader, third, PeerMessage.Append.class, sinceMillis);
+    kill(leader);
+    sinceMillis = rig.nowMillis;
+    open(RESERVE, "two");
+    int carriersToken = lastFrame(follower, third, PeerMessage.class, sinceMillis).token();
+    List<Machine> group = rig.group(RESERVE);
+    var passed =
+        new PeerMessage.Passed(
+            group.indexOf(leader), append.token(), (PeerMessage.Append) append.message());
+    var envelope =
+        new Envelope(RESERVE, RESERVE, group.indexOf(follower), new Frame.Peer(carriersToken, passed));
+    new Rig.Sent(rig.nowMillis, follower, third, envelope).deliver();
+    rig.run(2_000);
+
+    restart(third, third.disk);
+
+    assertServes(RESERVE, "three", "one", "two");
+  }
+
+  private Frame.Peer lastFrame(Machine from, Machine to, Class<?> type, long sinceMillis) {
+    return rig.sentSince(sinceMillis).stream()
+        .filter(sent -> sent.from().equals(from) && sent.to().equals(to))
+        .filter(sent -> type.isInstance(sent.peerMessage()))
+        .map(sent -> (Frame.Peer) sent.envelope().frame())
+        .toList()
+        .getLast();
   }
 
   @Test

@@ -143,11 +143,15 @@ public final class GroupMember {
   }
 
   public boolean admits(int peer, Frame.Peer frame) {
-    if (isDiverged() || departure.isLeftBehind() || !sessions.admits(peer, frame)) {
+    if (!isCurrent(peer, frame)) {
       return false;
     }
     pact.heard(peer, now());
     return !pact.shuns(peer) || frame.message() instanceof PeerMessage.Terms;
+  }
+
+  private boolean isCurrent(int peer, Frame.Peer frame) {
+    return !isDiverged() && !departure.isLeftBehind() && sessions.admits(peer, frame);
   }
 
   /** Takes any message but a call on the leader, its answer, or a detoured frame. */
@@ -156,7 +160,8 @@ public final class GroupMember {
       case PeerMessage.Raft raft -> handle(peer, raft);
       case PeerMessage.ForPeer pass when fitness.isRunning() -> passOn(peer, pass);
       case PeerMessage.Passed(int leader, int token, PeerMessage.Append append) -> {
-        if (isPeer(leader) && admits(leader, new Frame.Peer(token, append))) {
+        // It may be older than the news of that leader's end, so it is no sign of life.
+        if (isPeer(leader) && isCurrent(leader, new Frame.Peer(token, append)) && !pact.shuns(leader)) {
           handle(leader, append);
         }
       }

@@ -81,7 +81,8 @@ public final class StartRule {
 
   /**
    * The run may have stood in for the pledge's holder, at a start that it never heard of. That
-   * closed the run. If the keeper cannot say, the referee refuses these books their next turn.
+   * closed the run, as a keeper's own stop does too, and named another. If the keeper cannot say,
+   * the referee refuses these books their next turn.
    */
   private static boolean mayPactBeOverruled(Evidence evidence) {
     CoverTag cover = evidence.best().run();
@@ -93,7 +94,10 @@ public final class StartRule {
       case Keeper.Awaited _ -> true;
       case Keeper.Heard keeper -> {
         KeptRun run = keeper.holdings().find(cover);
-        yield run == null ? keeper.holdings().named() != null : run.status() == Status.CLOSED;
+        KeptRun named = keeper.holdings().named();
+        yield named != null
+            && !named.tag().equals(cover)
+            && (run == null || run.status() == Status.CLOSED);
       }
     };
   }

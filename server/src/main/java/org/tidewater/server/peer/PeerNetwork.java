@@ -254,18 +254,19 @@ public final class PeerNetwork implements Network {
     lost = listener;
   }
 
-  /** Tells {@code listener} of each lost host of this operator at whose address nothing listens. */
+  /** Tells {@code listener} whenever nothing listens at the address of a host of this operator. */
   public void onRefused(Consumer<HostId> listener) {
     refused = listener;
   }
 
+  private boolean isOwn(HostId host) {
+    Operator operator = directory.operatorOf(host);
+    return operator != null && operator.name().equals(directory.own().name());
+  }
+
   private void miss(HostId host) {
     lost.accept(host);
-    Operator operator = directory.operatorOf(host);
-    Outbound back =
-        operator != null && operator.name().equals(directory.own().name())
-            ? connectionTo(host)
-            : null;
+    Outbound back = isOwn(host) ? connectionTo(host) : null;
     if (back != null && !loop.executor().isShuttingDown()) {
       missed.add(host);
       back.open();
@@ -423,7 +424,9 @@ public final class PeerNetwork implements Network {
 
     @Override
     public void noteRefusal() {
-      if (missed.remove(host)) {
+      missed.remove(host);
+      // A machine that crashes closes no connection, and a new process has seen none close.
+      if (isOwn(host)) {
         refused.accept(host);
       }
     }

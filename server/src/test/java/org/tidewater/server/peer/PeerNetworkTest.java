@@ -132,6 +132,20 @@ class PeerNetworkTest {
   }
 
   @Test
+  void aRefusalIsReportedThoughThatPeerNeverHungUp() throws Exception {
+    BlockingQueue<HostId> refusers = new LinkedBlockingQueue<>();
+    HostId peer = new HostId("harbor-1");
+    port = freePort();
+    EventLoop loop = newLoop();
+    PeerNetwork network = network("harbor-0", loop, peer);
+    network.onRefused(refusers::add);
+
+    loop.post(() -> network.dial(peer));
+
+    assertThat(refusers.poll(1, TimeUnit.MINUTES)).isEqualTo(peer);
+  }
+
+  @Test
   void revokingClosesAnOpenConnectionAndKeepsItsCertificateOut() throws Exception {
     Identity stolen = ALDER.issue(LOOPBACK);
     try (Socket open = connect(stolen, "alder-1", "harbor-0")) {
