@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.config.LedgerConfig;
 import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.posting.JournalLine;
 import org.tidewater.ledger.posting.JournalLines;
@@ -78,14 +79,8 @@ public final class LostBooks {
   /** What each victim of the latest blow has left. */
   private final Map<LedgerName, Remains> struck = new HashMap<>();
 
-  /** The roots whose old disks lack no answer to a desk, and how many they have. */
-  private final Map<LedgerName, Integer> rootsThatToldNothing = new HashMap<>();
-
-  /** The hubs whose old disks lack nothing that a desk or their parent has heard. */
-  private final Map<LedgerName, BooleanSupplier> hubsThatToldNothing = new HashMap<>();
-
-  /** Whether a link was cut or a leader killed about the latest blow. */
-  private boolean wasDisturbed;
+  /** Those whose old disks lack nothing that a desk or, below the roots, a parent has heard. */
+  private final Map<LedgerName, BooleanSupplier> toldNothing = new HashMap<>();
 
   private boolean isOver;
 
@@ -235,10 +230,9 @@ public final class LostBooks {
     Remains remains = struck.get(ledger);
     // One may have come back whole, and served until its parent was rebuilt.
     if ((remains != Remains.BACKUP && wasMendedByLostBooks(ledger))
-        || (hubsThatToldNothing.containsKey(ledger) && oldRequests.hasJudgedSinceTheBlow(ledger))
-        || (rootsThatToldNothing.containsKey(ledger)
+        || (toldNothing.containsKey(ledger)
             && oldRequests.hasJudgedSinceTheBlow(ledger)
-            && !couldBeShownASeal(ledger))) {
+            && !lackedASettlement(ledger))) {
       oldRequests.forgetTheBlowAt(ledger);
       claims.forgetTheBlowAt(ledger);
     }
@@ -251,17 +245,11 @@ public final class LostBooks {
     return isNew;
   }
 
-  /**
-   * Whether a root lacked a settlement, and every neighbour could say so at once. Any other must
-   * serve, since it hears just what sound books would beside a child that is down or lies.
-   */
-  private boolean couldBeShownASeal(LedgerName root) {
-    if (wasDisturbed || neighboursOf(root).stream().anyMatch(struck::containsKey)) {
-      return false;
-    }
-    Postings journal = cluster.books(root).postings();
+  /** Only such books must not serve. Others hear what sound ones would beside a child that lies. */
+  private boolean lackedASettlement(LedgerName ledger) {
+    Postings journal = cluster.books(ledger).postings();
     JournalLines lines = new JournalLines(journal.tape(), journal.checkpoints().getFirst());
-    long lostFromMillis = cluster.books(root).loss().fromMillis();
+    long lostFromMillis = cluster.books(ledger).loss().fromMillis();
     while (lines.hasNext()) {
       if (lines.next() instanceof JournalLine.Posting one
           && one.timeMillis() > lostFromMillis
@@ -363,9 +351,7 @@ public final class LostBooks {
   private void strike(Set<LedgerName> victims) {
     Map<LedgerName, Supplier<Fault>> blows = new LinkedHashMap<>();
     struck.clear();
-    wasDisturbed = false;
-    rootsThatToldNothing.clear();
-    hubsThatToldNothing.clear();
+    toldNothing.clear();
     for (LedgerName victim : victims) {
       simulation.runFor(dice.nextInt(BUSY_MILLIS / 2 / victims.size()));
       blows.put(victim, prepare(victim, drawRemains(victim, victims)));
@@ -379,10 +365,7 @@ public final class LostBooks {
     }
     judge.beforeLossOf(victims, trail.papers());
     claims.beforeLossOf(victims);
-    rootsThatToldNothing
-        .entrySet()
-        .removeIf(root -> trail.answersFrom(root.getKey()) != root.getValue());
-    hubsThatToldNothing.values().removeIf(isStillSo -> !isStillSo.getAsBoolean());
+    toldNothing.values().removeIf(isStillSo -> !isStillSo.getAsBoolean());
     blows.forEach((victim, blow) -> {
       oldRequests.struck(victim);
       simulation.after(dice.anyScale(1, 3_000), blow.get()::heal);
@@ -398,7 +381,6 @@ public final class LostBooks {
     }
     for (int left = dice.pick(List.of(0, 0, 3)); left > 0; left--) {
       operators.workFor(dice.nextInt(3_000));
-      wasDisturbed = true;
       cluster
           .leader(dice.nextBoolean() ? first : dice.pick(neighboursOf(first)))
           .filter(_ -> cluster.isWhole())
@@ -408,7 +390,6 @@ public final class LostBooks {
   }
 
   private Fault cutALinkOf(Set<LedgerName> victims) {
-    wasDisturbed = true;
     LedgerName victim = dice.pick(List.copyOf(victims));
     List<LedgerName> ends = dice.shuffled(List.of(victim, dice.pick(neighboursOf(victim))));
     return simulation
@@ -435,11 +416,7 @@ public final class LostBooks {
       case OLD_DISKS -> {
         Map<SimulatedMachine, Drive.Moment> moments = new HashMap<>();
         cluster.group(ledger).forEach(machine -> moments.put(machine, machine.drive().remember()));
-        if (cluster.layout().config(ledger).role().isRoot()) {
-          rootsThatToldNothing.put(ledger, trail.answersFrom(ledger));
-        } else if (cluster.layout().config(ledger).role().isHub()) {
-          hubsThatToldNothing.put(ledger, hasToldNothingSinceNow(ledger));
-        }
+        toldNothing.put(ledger, hasToldNothingSinceNow(ledger));
         yield () -> faults.rollBack(ledger, machine -> requireNonNull(moments.get(machine)));
       }
       case LATE_KEEPER -> {
@@ -457,24 +434,29 @@ public final class LostBooks {
   }
 
   /**
-   * A hub decides nothing, and its parent sends again what it has not acknowledged. So such disks
-   * are right to serve, though a child that heard a message twice may have them rebuilt.
+   * A parent sends again what has not been acknowledged. So such disks are right to serve, though a
+   * child that has heard more may have them rebuilt.
    */
-  private BooleanSupplier hasToldNothingSinceNow(LedgerName hub) {
-    LedgerName parent =
-        neighboursOf(hub).stream()
-            .filter(cluster.layout().config(hub)::trusts)
-            .findFirst()
-            .orElseThrow();
-    Link up = cluster.books(hub).links().get(parent);
+  private BooleanSupplier hasToldNothingSinceNow(LedgerName ledger) {
+    LedgerConfig config = cluster.layout().config(ledger);
+    List<BooleanSupplier> parents =
+        neighboursOf(ledger).stream()
+            .filter(one -> config.trusts(one) && !config.role().isRoot())
+            .map(parent -> hasHeardNothingSinceNow(parent, ledger))
+            .toList();
+    int answers = trail.answersFrom(ledger);
+    return () ->
+        trail.answersFrom(ledger) == answers
+            && parents.stream().allMatch(BooleanSupplier::getAsBoolean);
+  }
+
+  private BooleanSupplier hasHeardNothingSinceNow(LedgerName parent, LedgerName child) {
+    Link up = cluster.books(child).links().get(parent);
     long sent = up.sent();
     long received = up.received();
-    int answers = trail.answersFrom(hub);
     return () -> {
-      Link down = cluster.books(parent).links().get(hub);
-      return trail.answersFrom(hub) == answers
-          && down.received() <= sent
-          && down.acknowledged() <= received;
+      Link down = cluster.books(parent).links().get(child);
+      return down.received() <= sent && down.acknowledged() <= received;
     };
   }
 
