@@ -13,7 +13,7 @@ Privacy adds a third demand. A parent must not see when its child does local wor
 
 **A neighbour may hear whatever the keeper holds. A client may hear only what a parent's bookmark reaches.**
 
-A child [now waits too](outcomes-wait.md), for what the ledger has decided by itself, and a ledger no longer covers itself while its referee is away.
+A child [now waits too](outcomes-wait.md), for what the ledger has decided by itself.
 
 A neighbour remembers what it was sent, and the link's positions later show a loss. A client shows nothing, so a parent remembers for it.
 A bookmark is the log's position, sealed with the ledger's key. It also bears the number of funds, which a restore needs.

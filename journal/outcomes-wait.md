@@ -51,8 +51,3 @@ An operator who knows that the parent will be away for long can vouch. That last
 | Clients never go without a bookmark either | Not built. A ledger that is cut off must still show a trade as overdue and answer look-ups, and one that is not yet admitted has no parent to ask |
 
 The last two are why work inside one ledger [can still be lost unnoticed](bookmarks.md#what-no-rule-can-notice).
-
-## The provisional cover is gone
-
-An uncovered ledger whose keeper came back while its referee was away used to cover itself, and serve clients on its other parent's bookmarks. That made [right disks halt](bugs/old-disks-take-grant-from-right-ones.md). It now confirms nothing until its referee is back or an operator vouches, as a ledger with one parent always did.
-A parent still logs a bookmark when its child asks for that, since 0.6.0 does.

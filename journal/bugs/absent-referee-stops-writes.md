@@ -15,12 +15,12 @@ A write is confirmed only once somebody outside the ledger's machines could show
 | Case | Why nobody can |
 |---|---|
 | Both are out | The referee still holds the tag of the keeper's run. New machines would load that run, be granted their turn, and serve without the write |
-| The keeper is back, and the ledger was uncovered | Uncovered disks [start without the keeper](restart-needs-parents.md), on the referee's word alone |
+| The keeper is back, and the ledger was uncovered and has one parent | Uncovered disks [start without the keeper](restart-needs-parents.md), on the referee's word alone |
 | The keeper has restarted, and the ledger was still covered | A closed run may mean that other machines have taken over. [A copy of the keeper](keeper-restart-holds-claims.md) from before the new run would also prove older disks |
 
 ## Fix
 
-None. A provisional turn [served clients where a second parent could stand in](../bookmarks.md#with-the-referee-away), and was removed because it [made right disks halt](old-disks-take-grant-from-right-ones.md). With one parent the model finds a lost write (`WITHOUT=NO_GRANT_WAITS`).
+None. We tried a provisional turn, which [serves clients where a second parent can stand in](../bookmarks.md#with-the-referee-away). With one parent the model finds a lost write (`WITHOUT=NO_GRANT_WAITS`).
 A second parent's bookmark would cover the other two cases only if every start waited for that parent. One parent's outage would then stop each restart below it.
 
 ## Test
