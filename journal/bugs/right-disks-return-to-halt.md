@@ -21,7 +21,7 @@ The start is then judged as if an operator had moved that disk aside, so disks t
 A right disk that is still in a minority waits, if it has later work than the halted books. The disks can so be put back one at a time. This rule is not in `model/start.pml`, whose logs have no terms.
 
 A disk with just the halted books' work at first joined them if it came back alone, since it looks like a follower that was down during the halt. The ledger then needed `--accept-local-loss`, though it lacked nothing.
-It now waits too. The cost is that such a follower stays `probing` until the loss is accepted or an operator vouches for it.
+It now waits too, unless it heard a peer before that peer halted, and so [was only slow to start](slow-starter-shuns-its-leader.md). The cost is that such a follower stays `probing` until the loss is accepted or an operator vouches for it.
 
 ## Test
 

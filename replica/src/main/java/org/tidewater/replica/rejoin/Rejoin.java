@@ -1,5 +1,6 @@
 package org.tidewater.replica.rejoin;
 
+import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
@@ -33,6 +34,8 @@ public final class Rejoin {
   private final int size;
   private final IntUnaryOperator skip;
   private final Map<Integer, Report> reports = new TreeMap<>();
+  private final BitSet onceUnhalted = new BitSet();
+  private boolean haltedSince;
   private int round;
   private @Nullable Position goal;
   private Position deadEnd = Position.START;
@@ -56,6 +59,8 @@ public final class Rejoin {
       round = answeredRound;
       reports.clear();
     }
+    haltedSince |= standing.halt() != null && onceUnhalted.get(peer);
+    onceUnhalted.set(peer, standing.halt() == null);
     reports.put(peer, new Report(standing, nowMillis));
     highestTerm = Math.max(highestTerm, standing.term());
     firstReportMillis = Math.min(firstReportMillis, nowMillis);
@@ -65,7 +70,7 @@ public final class Rejoin {
     boolean overdue =
         firstReportMillis <= nowMillis - SILENT_PEER_MILLIS
             && oldestAnswerMillis() >= nowMillis - FRESH_MILLIS;
-    return new Evidence.Peers(size - 1, standings().toList(), overdue);
+    return new Evidence.Peers(size - 1, standings().toList(), overdue, haltedSince);
   }
 
   public long oldestAnswerMillis() {

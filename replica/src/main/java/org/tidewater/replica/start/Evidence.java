@@ -32,8 +32,9 @@ public record Evidence(Own own, Peers peers, Keeper keeper, boolean vouched) {
    * The other replicas.
    *
    * @param overdue the rest have been silent for a while, and these still answer
+   * @param haltedSince one has halted since it first answered, so this disk was there at that start
    */
-  public record Peers(int count, List<ReplicaStanding> heard, boolean overdue) {}
+  public record Peers(int count, List<ReplicaStanding> heard, boolean overdue, boolean haltedSince) {}
 
   /** What has come of asking the keeper. */
   public sealed interface Keeper {
@@ -90,9 +91,9 @@ public record Evidence(Own own, Peers peers, Keeper keeper, boolean vouched) {
         .orElse(null);
   }
 
-  /** Whether peers have halted without these books, which have all their work. */
+  /** Whether peers have halted without work that these books have, or without this disk. */
   boolean isAheadOfAHalt() {
-    return missedHalts().anyMatch(halt -> own.millis() >= halt.millis());
+    return missedHalts().anyMatch(halt -> own.millis() > halt.millis() || (own.millis() == halt.millis() && !peers.haltedSince()));
   }
 
   private Stream<ReplicaStanding.Halt> missedHalts() {
