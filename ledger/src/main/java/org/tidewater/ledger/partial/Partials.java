@@ -15,6 +15,7 @@ import org.tidewater.ledger.book.Book;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.PartRule;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Settlement;
 import org.tidewater.ledger.context.Context;
@@ -126,9 +127,9 @@ public final class Partials {
   /** For one that is open and has no lock. Returns whether it is to {@link #begin} now. */
   public boolean review(InstructionRow row) {
     if (dueMillis(row) <= context.nowMillis() && mayOfferNow(row)) {
-      naming.offerParts(row, leastPartOf(row));
+      dues.restate(row, () -> naming.offerParts(row, leastPartOf(row)));
     }
-    if (!row.isDivided() || row.isInParts() || stepOf(row) == 0) {
+    if (!awaitsFirstPart(row) || !couldFinishPaying(row)) {
       return false;
     }
     // Rule 1: the first part waits until the whole has no record left.
@@ -138,7 +139,8 @@ public final class Partials {
 
   /** When one that waits should be reviewed, or {@link Timers#NEVER}. */
   public long nextLookMillis(InstructionRow row) {
-    long dueMillis = dueMillis(row);
+    long dueMillis =
+        awaitsFirstPart(row) && row.claim() == Claim.WAITING ? row.joinedMillis() : dueMillis(row);
     long nowMillis = context.nowMillis();
     if (dueMillis > nowMillis) {
       return dueMillis;
@@ -148,7 +150,14 @@ public final class Partials {
         + Math.clamp(spanMillis / LOOKS_A_WAIT, SOONEST_LOOK_MILLIS, LATEST_LOOK_MILLIS);
   }
 
-  /** From when it would offer parts, because it has been asked or has stayed short. */
+  private static boolean awaitsFirstPart(InstructionRow row) {
+    return row.isDivided() && !row.isInParts() && stepOf(row) != 0;
+  }
+
+  /**
+   * From when it would offer parts. One that has been asked first tries the whole for as long as a
+   * short one waits, since the other side may have been funded after its offer.
+   */
   private long dueMillis(InstructionRow row) {
     // The last answer of a match wakes nobody, so one that awaits it keeps the time too.
     if (policies.isEmpty()
@@ -156,11 +165,12 @@ public final class Partials {
         || row.division().own() != null) {
       return Timers.NEVER;
     }
-    boolean isAsked = row.division().theirs() != null;
-    if (!(isAsked || row.claim() == Claim.WAITING) || !maySplit(row)) {
+    boolean isShort = row.claim() == Claim.WAITING;
+    boolean isAskedAndUnanswered = row.division().theirs() != null && row.askedMillis() != 0;
+    if (!(isShort || isAskedAndUnanswered) || !maySplit(row)) {
       return Timers.NEVER;
     }
-    return isAsked ? row.instructedMillis() : row.joinedMillis() + SHORT_FOR_MILLIS;
+    return (isShort ? row.joinedMillis() : row.askedMillis()) + SHORT_FOR_MILLIS;
   }
 
   /** Such an instruction stays whole, whatever it said. */
@@ -191,19 +201,37 @@ public final class Partials {
         row.asset(row.securities()), new Amount(Math.max(row.order().leastPart(), worthACent)));
   }
 
-  /** One that is in a pause says nothing, or its note would point to the credit that funded it. */
+  /**
+   * One that is in a pause says nothing, or its note would point to the credit that funded it. Like
+   * accounts, parts take memory for long, and must leave room for the moves that fund them.
+   */
   private boolean mayOfferNow(InstructionRow row) {
     return row.pairing() == Pairing.MATCHED
         && !row.isBlocked()
         && row.claim() != Claim.PAUSED
         && naming.mayOfferParts(row)
-        && (row.securities() == OUT || couldFinishPaying(row));
+        && context.memory().hasRoomForAccount();
   }
 
-  /** A hopeless purchase would otherwise drain the cash that its account works with. */
+  /**
+   * A hopeless purchase would otherwise drain the cash that its account works with. The balance
+   * counts as the most that pays for as many parts, so that no finer figure shows.
+   */
   private boolean couldFinishPaying(InstructionRow row) {
+    if (row.securities() == OUT) {
+      return true;
+    }
     Account account = book.account(row.firstAccount(OUT));
-    long lacks = row.units(OUT) - account.balance(row.asset(OUT));
+    long balance = account.balance(row.asset(OUT));
+    long quantity = row.units(row.securities());
+    long step = stepOf(row);
+    long upTo = 0;
+    long cost = 0;
+    while (cost <= balance && upTo < quantity) {
+      upTo += Math.min(step, quantity - upTo);
+      cost = PartRule.shareOf(row.units(OUT), upTo, quantity);
+    }
+    long lacks = cost <= balance ? 0 : row.units(OUT) - (cost - 1);
     if (lacks > 0) {
       dues.countAll();
     }
@@ -237,8 +265,9 @@ public final class Partials {
 
   /** Rule 2: nothing takes it back to the whole. */
   public void begin(InstructionRow row) {
-    allocator.needsLess(row);
+    allocator.leave(row);
     takeNextPart(row, startOf(row, stepOf(row)));
+    allocator.restaked(row);
   }
 
   private static Progress startOf(InstructionRow row, long step) {
