@@ -192,8 +192,8 @@ public final class Host implements AutoCloseable {
   }
 
   /**
-   * Hears that nothing listens at a host's address, so its process has ended. Its two peers
-   * then make a pact, and a wrong report can leave one waiting for the other. See journal/pact.md.
+   * Hears that nothing listens at a host's address, so its process has ended. Its two peers then
+   * make a pact, and a wrong report can leave one waiting for the other. See journal/pact.md.
    */
   public void refused(HostId peer) {
     if (!stopped) {

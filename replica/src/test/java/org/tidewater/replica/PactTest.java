@@ -151,7 +151,8 @@ class PactTest extends KeptNetwork {
         new PeerMessage.Passed(
             group.indexOf(leader), append.token(), (PeerMessage.Append) append.message());
     var envelope =
-        new Envelope(RESERVE, RESERVE, group.indexOf(follower), new Frame.Peer(carriersToken, passed));
+        new Envelope(
+            RESERVE, RESERVE, group.indexOf(follower), new Frame.Peer(carriersToken, passed));
     new Rig.Sent(rig.nowMillis, follower, third, envelope).deliver();
     rig.run(2_000);
 

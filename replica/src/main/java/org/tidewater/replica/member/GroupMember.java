@@ -161,7 +161,9 @@ public final class GroupMember {
       case PeerMessage.ForPeer pass when fitness.isRunning() -> passOn(peer, pass);
       case PeerMessage.Passed(int leader, int token, PeerMessage.Append append) -> {
         // It may be older than the news of that leader's end, so it is no sign of life.
-        if (isPeer(leader) && isCurrent(leader, new Frame.Peer(token, append)) && !pact.shuns(leader)) {
+        if (isPeer(leader)
+            && isCurrent(leader, new Frame.Peer(token, append))
+            && !pact.shuns(leader)) {
           handle(leader, append);
         }
       }

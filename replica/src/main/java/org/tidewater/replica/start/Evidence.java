@@ -34,7 +34,8 @@ public record Evidence(Own own, Peers peers, Keeper keeper, boolean vouched) {
    * @param overdue the rest have been silent for a while, and these still answer
    * @param haltedSince one has halted since it first answered, so this disk was there at that start
    */
-  public record Peers(int count, List<ReplicaStanding> heard, boolean overdue, boolean haltedSince) {}
+  public record Peers(
+      int count, List<ReplicaStanding> heard, boolean overdue, boolean haltedSince) {}
 
   /** What has come of asking the keeper. */
   public sealed interface Keeper {
@@ -93,7 +94,10 @@ public record Evidence(Own own, Peers peers, Keeper keeper, boolean vouched) {
 
   /** Whether peers have halted without work that these books have, or without this disk. */
   boolean isAheadOfAHalt() {
-    return missedHalts().anyMatch(halt -> own.millis() > halt.millis() || (own.millis() == halt.millis() && !peers.haltedSince()));
+    return missedHalts()
+        .anyMatch(halt ->
+            own.millis() > halt.millis()
+                || (own.millis() == halt.millis() && !peers.haltedSince()));
   }
 
   private Stream<ReplicaStanding.Halt> missedHalts() {
