@@ -25,6 +25,8 @@ The old disks cannot know that they are old, since only the keeper and the other
 
 Once the old disks have sent a message, the right ones do lack something, and the halt is true.
 
+We also tried deleting the cover that needs no grant, so that such a ledger stayed uncovered until its referee was back. The right disks halted just the same: the old ones still bore the referee's tag, and were granted a turn. Its clients also lost their service meanwhile, so the cover was kept.
+
 ## Test
 
 `KeptKnownIssuesTest.rightDisksServeAfterOldOnesHaveBeenGrantedATurn` is expected to fail.

@@ -30,6 +30,7 @@ import org.tidewater.ledger.pair.Counterparties;
 import org.tidewater.ledger.partial.Partials;
 import org.tidewater.ledger.posting.Journal;
 import org.tidewater.ledger.rebuild.Rebuild;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.table.Damage;
 import org.tidewater.ledger.view.Directory;
 import org.tidewater.protocol.value.Card;
@@ -65,7 +66,8 @@ public record Dispatch(
       case Command.TurnedAway refused -> remember(refused);
       case Command.UseUp used -> refusals.note(used);
       case Command.Stamp stamp -> refusals.note(stamp);
-      case Command.Watch change -> feeds.change(change);
+      case Command.Watch change ->
+          refusals.guard(change, feeds.isOnFor(change.client()), () -> feeds.change(change));
       case Command.Admit admit -> admit(admit.child());
       case Carding.Revoke revoke -> refusals.guard(revoke, () -> counterparties.change(revoke));
       case Carding.Add add when !counterparties.trusts(add.card()) ->
@@ -95,17 +97,18 @@ public record Dispatch(
       case Command.SetPartials change -> partials.change(change);
       case Command.Shipped pages -> journal.note(pages);
       case Command.Amended found -> refusals.note(found);
-      case Command.Publish change -> publisher.publish(change);
+      case Command.Publish change -> publish(change);
       case Command.MemoryShare share -> context.memory().takeShare(share);
       case Command.RequireTotals rule -> context.requireTotals(rule.required(), rule.revision());
-      case Command.ClearAlarms clear -> clearAlarms(clear);
+      case Command.ClearAlarms clear -> context.clearAlarms(clear.revision());
     };
   }
 
-  private Result clearAlarms(Command.ClearAlarms clear) {
-    Result result = context.clearAlarms(clear.revision());
-    if (result instanceof Result.Done) {
-      actions.noteDesksTold();
+  private Result publish(Command.Publish change) {
+    BusinessCalendar before = context.rulebook().calendar();
+    Result result = publisher.publish(change);
+    if (!context.rulebook().calendar().equals(before)) {
+      actions.followCalendar(before);
     }
     return result;
   }

@@ -260,9 +260,9 @@ public enum Endpoint {
     return switch (this) {
       case INSTRUCT -> List.of(Wire.AFTER_REFUSAL, "priority_revision");
       case INSTRUCT_BATCH -> List.of(Wire.AFTER_REFUSAL);
-      case CLAIM, CLAIM_BATCH -> List.of(Wire.AFTER_REFUSAL, Wire.CERTAIN);
+      case CLAIM, CLAIM_BATCH -> List.of(Wire.CERTAIN, Wire.AFTER_REFUSAL);
       case CLAIM_FILE ->
-          Stream.concat(UPLOAD.parameters().stream(), Stream.of(Wire.CERTAIN)).toList();
+          Stream.concat(Stream.of(Wire.CERTAIN), UPLOAD.parameters().stream()).toList();
       case ADD_CARD, ADD_CARDS, REVOKE_CARDS, ROTATE_CARD, RETIRE_CARDS ->
           List.of(Wire.AFTER_REFUSAL);
       case MOVE_BATCH, ISSUE_BATCH, REDEEM_BATCH -> List.of(Wire.AFTER);
@@ -308,6 +308,7 @@ public enum Endpoint {
       case EVENT_STREAM -> List.of("after", "client", "rows");
       case CHANGES -> List.of("after", "limit", "client", "iso");
       case CHANGE_STREAM -> List.of("after", "client", "iso");
+      case START_CHANGES -> List.of(Wire.AFTER_REFUSAL);
       case STOP_CHANGES -> List.of("changes_revision");
       case BALANCE_TREE -> List.of("account", "asset", "open", "cursor", "limit", "consistency");
       case BALANCES ->
