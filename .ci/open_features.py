@@ -108,6 +108,11 @@ def finish(release: Path | str, day: str) -> None:
     pushed = lambda: {change["instruction"]["reference"] for change in call("birch", "changes?after=0&limit=1000")["changes"] if "instruction" in change}
     require("parts" in pushed(), "the changes have stopped")
     run(release, "corporate-action", "pay", ACTION, "--ledger", "csd", "--total", "250.00")
+    # Nothing in alder's books is from before the record time, so they cannot show that they watched it pass.
+    await_that("alder held its payout", lambda: action("alder").get("waits_for") == "confirmation", lambda: action("alder"))
+    run(release, "corporate-action", "confirm", ACTION, "--ledger", "alder", succeeds=False)
+    for waiting in call("alder", "approvals")["approvals"]:
+        run(release, "approve", "--profile", "checker.json", waiting["id"])
     await_that("the dividend was paid", lambda: all(action(ledger)["status"] == "paid" for ledger in ("alder", "birch")), lambda: action("birch"))
     # Each has its sales, and 0.25 for each share that it held at the record time.
     expected = {("alder", BUYER): "15.00", ("birch", "own/thin"): "102.50", ("birch", "own/late"): "12.50", ("birch", "own/spare"): "228.25"}
