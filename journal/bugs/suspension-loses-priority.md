@@ -16,9 +16,11 @@ The parent refused each EXPECT while its link worked, so no stall showed, and th
 
 A party remembers whether it withdrew its EXPECT. One that ends unasked counts as a stall of its route.
 
+**Half of it is open.** If only the parent of the leg that it pays has suspended it, its EXPECT stands and its lock is refunded. A counterparty that declines looks just the same, and must not be able to keep those funds. A fix has to tell the child that it is suspended, which takes a new message. The script still shows this for its four sales.
+
 ## Test
 
-`ExcusedWaitTest.aSaleKeepsItsSharesWhileItsLedgerIsSuspended`.
+`ExcusedWaitTest.aSaleKeepsItsSharesWhileItsBankHasSuspendedItsLedger`. `andWhileOnlyItsCustodianHas` is expected to fail.
 
 ## Cost
 

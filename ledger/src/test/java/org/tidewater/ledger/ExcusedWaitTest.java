@@ -5,6 +5,7 @@ import static org.tidewater.ledger.TestNetwork.EURO;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
@@ -46,16 +47,24 @@ class ExcusedWaitTest extends ActionFixture {
   }
 
   @Test
-  void aSaleKeepsItsSharesWhileItsLedgerIsSuspended() {
+  void aSaleKeepsItsSharesWhileItsBankHasSuspendedItsLedger() {
+    assertKeepsItsSharesWhileSuspendedBy("bank1");
+  }
+
+  @Test
+  @ExpectedToFail(value = "suspension-loses-priority", withExceptions = AssertionError.class)
+  void andWhileOnlyItsCustodianHas() {
+    assertKeepsItsSharesWhileSuspendedBy("cust1");
+  }
+
+  private void assertKeepsItsSharesWhileSuspendedBy(String parent) {
     LedgerName alpha = new LedgerName("alpha");
-    net.apply("cust1", new Command.Restrict(alpha, true, Revision.ANY));
-    net.apply("bank1", new Command.Restrict(alpha, true, Revision.ANY));
+    net.apply(parent, new Command.Restrict(alpha, true, Revision.ANY));
     Handle urgent = net.instruct("alpha", Orders.sale(split(SHARE, 100), net.in(60_000), 9));
     net.instruct("beta", TestNetwork.answer(urgent.ticket(), Scope.NETWORK, 0));
     net.pass(12_000);
     net.restoreTwin("alpha");
-    net.apply("cust1", new Command.Restrict(alpha, false, Revision.ANY));
-    net.apply("bank1", new Command.Restrict(alpha, false, Revision.ANY));
+    net.apply(parent, new Command.Restrict(alpha, false, Revision.ANY));
     Handle routine = net.sell("alpha", 100, 100);
     net.buy("gamma", routine);
     net.pass(10_000);
