@@ -17,6 +17,7 @@ import org.tidewater.ledger.archive.FinishedListing;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Premises;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.link.Link;
@@ -91,6 +92,7 @@ class ReadsChangeNothingTest {
             new Command.Instruct(
                 CLIENT, new Reference("new"), sale.order(), new Secret(1, 2, 3, 4))),
         new Command.Instruct(CLIENT, new Reference("new"), sale.order(), new Secret(1, 2, 3, 4)),
+        new Premises(CLIENT, List.of(sale.reference()), List.of("digest")),
         Pacer.Ahead.NOTHING);
   }
 
