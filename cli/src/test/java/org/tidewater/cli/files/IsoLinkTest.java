@@ -299,14 +299,14 @@ class IsoLinkTest {
     assertThat(live.succeed("balances --ledger birch fund/b")).contains("298.50");
     assertThat(parts).map(one -> one.at("AcctSvcrTxId")).doesNotHaveDuplicates();
     assertThat(parts)
-        .map(one -> one.at("PoolId") + " " + one.at("DlvrgSttlmPties//Nm"))
+        .map(one -> one.at("PoolId") + " " + one.at("DlvrgSttlmPties/Pty1//Nm"))
         .containsOnly("block alder");
     assertThat(Message.allIn(live.succeed("advice --ledger birch --after 0")))
         .containsSequence(parts);
     assertThat(Message.allIn(live.succeed("advice --ledger alder --confirmation block")))
         .map(one ->
             String.join(
-                " ", one.at("CmonId"), one.at("TradDt/Dt/Dt"), one.at("RcvgSttlmPties//Nm")))
+                " ", one.at("CmonId"), one.at("TradDt/Dt/Dt"), one.at("RcvgSttlmPties/Pty1//Nm")))
         .containsExactly("block 2026-12-01 birch");
     assertThat(
             send(
