@@ -316,6 +316,7 @@ class PoolsTest extends LostSpanFixture {
     for (String ledger : List.of("alpha", "beta")) {
       net.apply(ledger, new Command.SetPartials(Subtree.WHOLE, true, Revision.ANY));
     }
+    net.fund("beta", EURO, 1_000_000_000);
     long shares = 2 * net.balance("alpha", SHARE);
     PartRule tenths = new PartRule(new Leg(SHARE, new Amount(shares / 10)), false);
     Order.Settle sale = byName(Side.DELIVER, TestNetwork.MAIN, ID);
@@ -325,7 +326,7 @@ class PoolsTest extends LostSpanFixture {
                 one.remarked(one.remarks().splitting(tenths)),
                 0,
                 TestNetwork.split(SHARE, shares),
-                sale.cash());
+                TestNetwork.split(EURO, 1_000_000_000));
     send(changed(part("only", OTHER, 1, 1), large));
     net.instruct("alpha", large.apply(sale));
     net.pass(20_000);
@@ -458,14 +459,15 @@ class PoolsTest extends LostSpanFixture {
   void aBlockThatWasReallocatedInTheLostSpanIsClaimedWithItsLastAccounts() {
     List<Command.Instruct> parts = List.of(part("a", OTHER, 30, 2), part("b", THIRD, 10, 2));
     backUp();
-    parts.forEach(this::send);
+    PartyNames noCommonId = byName(Side.RECEIVE, OTHER, null).names();
+    parts.forEach(part -> send(changed(part, one -> one.named(noCommonId))));
     Order.Settle block = ((Order.Settle) named("pool").order()).remarked(Remarks.NONE);
     Command.Instruct last =
         request(
             "pool",
             Reallocation.of(block, 1, Split.of(SHARE, new Amount(40), OTHER), block.cash()));
     send(last);
-    sell();
+    net.instruct("alpha", byName(Side.DELIVER, TestNetwork.MAIN, null));
     net.pass(10_000);
     lose("beta");
     Command claim = new Command.Claim(last, false, Pooling.secretOf(block, SECRET, new Hasher()));
