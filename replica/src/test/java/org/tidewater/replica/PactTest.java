@@ -123,15 +123,14 @@ class PactTest extends KeptNetwork {
 
   @Test
   void anEmptyDiskRejoinsThoughTheKeeperWasStoppedMeanwhile() {
-    List<Machine> followers = rig.followers(SELLER);
-    kill(followers.getFirst());
+    kill(rig.followers(SELLER).getFirst());
     open(SELLER, "one");
-    kill(followers.getLast());
-    rig.run(3_000);
+    Machine second = rig.leader(SELLER);
+    kill(second);
     keeper.stop();
     keeper.start();
 
-    followers.getLast().restartWith(new MemoryDisk());
+    second.restartWith(new MemoryDisk());
 
     assertServes(SELLER, "two", "one");
   }
