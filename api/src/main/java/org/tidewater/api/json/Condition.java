@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * @param totalsRevision rises each time that this is set
  * @param openRecords EXPECTs and locks, its own and its children's
  * @param limits those that an operator can raise, as they are now
+ * @param used how much is used of those limits at which it refuses its own clients
+ * @param hearsActions false if it may have a part in a corporate action that it has not been told
+ *     of, since a ledger above it may be too old to pass one on
  * @param loss absent if the ledger has never lost work
  */
 public record Condition(
@@ -43,6 +46,8 @@ public record Condition(
     int openInstructions,
     int openRecords,
     Map<String, Integer> limits,
+    @Nullable Map<String, Long> used,
+    @Nullable Boolean hearsActions,
     List<LinkCondition> links,
     @Nullable Cover keeper,
     @Nullable Loss loss) {
@@ -77,7 +82,8 @@ public record Condition(
    * @param suspensionRevision rises each time that the child is suspended or resumed
    * @param gap absent until the neighbour has answered a ledger that is not serving, or a child has
    *     claimed to be ahead of one that is
-   * @param excused true if a restored ledger does not wait for this child, and otherwise absent
+   * @param excused true if a restored ledger does not wait for this child, or it is still suspended
+   *     for that, and otherwise absent
    * @param unwitnessed true if a restored ledger has had an answer that proves nothing, since the
    *     neighbour is restored or frozen too, and otherwise absent
    * @param keepsTooLittle true at the leader of a rebuild, if this neighbour's postings do not go
