@@ -96,12 +96,11 @@ final class PeerCodec {
       case PeerMessage.Gap m -> out.writeByte(21).writeInt(m.round());
       case PeerMessage.Overloaded m -> out.writeByte(7).writeInt(m.term()).writeLong(m.id());
       case PeerMessage.BarrierRequest m -> {
-        out.writeByte(8).writeLong(m.id());
+        out.writeByte(m.toTheRoot() ? 62 : 8).writeLong(m.id());
         for (Tree tree : Tree.values()) {
           out.writeBoolean(m.trees().contains(tree));
         }
         m.scope().write(out);
-        out.writeBoolean(m.toTheRoot());
       }
       case PeerMessage.Barrier m ->
           out.writeByte(9).writeLong(m.id()).writeLong(m.index()).writeLong(m.timeMillis());
@@ -284,9 +283,9 @@ final class PeerCodec {
               in.readLong(),
               Requests.read(in));
       case 7 -> new PeerMessage.Overloaded(in.readInt(), in.readLong());
-      case 8 ->
+      case 8, 62 ->
           new PeerMessage.BarrierRequest(
-              in.readLong(), readTrees(in), Scope.read(in), in.readBoolean());
+              in.readLong(), readTrees(in), Scope.read(in), tag == 62);
       case 9 -> new PeerMessage.Barrier(in.readLong(), in.readLong(), in.readLong());
       case 10 -> new PeerMessage.CopyRequest(in.readLong(), Position.read(in), in.readInt());
       case 11 ->

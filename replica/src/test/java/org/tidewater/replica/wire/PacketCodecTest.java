@@ -92,7 +92,7 @@ class PacketCodecTest {
                 new PeerMessage.Check(PeerMessage.Check.Kind.KEPT, 9, position, -8),
                 new PeerMessage.Digest(new Position(3, 9), -7, true),
                 new PeerMessage.Overloaded(1, 2),
-                new PeerMessage.BarrierRequest(1, Set.of(Tree.CASH), Scope.internal(2), true),
+                new PeerMessage.BarrierRequest(1, Set.of(Tree.CASH), Scope.internal(2), false),
                 new PeerMessage.Barrier(1, 2, 3),
                 new PeerMessage.Outward(FUND, 1, LinkFrame.Probe.ECHO),
                 new PeerMessage.Inward(FUND, 1, new Frame.Detoured(2, LinkFrame.Probe.CHOSEN)),
@@ -131,13 +131,21 @@ class PacketCodecTest {
             new Frame.Detoured(2, LinkFrame.Probe.CALL),
             new LinkFrame.Resume(1, 2, true, 3),
             new LinkFrame.Sync(Tree.CASH, 1, Scope.internal(1)),
-            new LinkFrame.Sync(Tree.SECURITIES, 1, Scope.NETWORK, true),
             new LinkFrame.Enquiry(1, false),
             new LinkFrame.Positions(1, 2, 3, true),
             new LinkFrame.Synced(1, 2));
     return Stream.concat(Stream.concat(peers, others), keepers(position, run))
         .map(frame -> new Envelope(BANK, frame instanceof LinkFrame ? FUND : BANK, 1, frame))
         .toList();
+  }
+
+  @Test
+  void aReadThatClimbsToTheRootSaysSo() {
+    var sync = new LinkFrame.Sync(Tree.SECURITIES, 1, Scope.NETWORK, true);
+    var barrier = new PeerMessage.BarrierRequest(1, Set.of(Tree.CASH), Scope.NETWORK, true);
+    List<Envelope> packet = List.of(new Envelope(BANK, FUND, 2, sync), new Envelope(BANK, BANK, 2, new Frame.Peer(1, barrier)));
+
+    assertThat(PacketCodec.decode(PacketCodec.encode(packet))).isEqualTo(packet);
   }
 
   @Test
