@@ -106,9 +106,9 @@ record ApiAccess(LedgerClient api, String client) implements LedgerAccess {
   }
 
   @Override
-  public List<Open> instructions(@Nullable String account) throws IOException {
+  public List<Open> instructions(@Nullable String account, Consistency consistency) throws IOException {
     var filter = new InstructionFilter(Set.of(), account, null, null, null);
-    return api.snapshots().instructions(filter).instructions().stream()
+    return api.snapshots().instructions(filter, consistency).instructions().stream()
         .map(ApiAccess::summary)
         .toList();
   }
@@ -120,8 +120,8 @@ record ApiAccess(LedgerClient api, String client) implements LedgerAccess {
   }
 
   @Override
-  public Optional<String> anyPending() throws IOException {
-    try (InputStream body = api.snapshots().pending(null, Consistency.FRESH).join()) {
+  public Optional<String> anyPending(Consistency consistency) throws IOException {
+    try (InputStream body = api.snapshots().pending(null, consistency).join()) {
       String first =
           XPathFactory.newDefaultInstance()
               .newXPath()
@@ -162,7 +162,7 @@ record ApiAccess(LedgerClient api, String client) implements LedgerAccess {
     List<CorporateAction> all = new ArrayList<>();
     String cursor = null;
     do {
-      // It follows a fresh read of the holdings. A SYNC would show the parent each step's length.
+      // It follows a fresh read of the condition. A SYNC would show the parent each step's length.
       CorporateAction.Page page =
           api.corporateActions().list(cursor, Consistency.AS_IT_STANDS).join();
       all.addAll(page.actions());

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.CorporateAction;
 import org.tidewater.api.json.CorporateAction.Status;
 import org.tidewater.cli.leave.LedgerAccess.Holdings;
@@ -36,6 +37,17 @@ record Dividends(LedgerAccess old, LedgerAccess next) {
                 .formatted(action.terms().id(), action.terms().recordDate()));
       }
     }
+  }
+
+  /**
+   * How to read the old ledger between steps. While it is owed a dividend, each fresh read asks its
+   * custodian, who could time the steps and so count the positions. The move cannot be complete
+   * then anyway.
+   */
+  Consistency discreetly() {
+    return old.corporateActions().stream().anyMatch(one -> one.status() != Status.ANNOUNCED && mayPay(one))
+        ? Consistency.AS_IT_STANDS
+        : Consistency.FRESH;
   }
 
   /** What the old ledger is owed, or may be. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.cli.leave.LedgerAccess.Posting;
 import org.tidewater.cli.leave.Transit.Share;
 import org.tidewater.cli.local.Polling;
@@ -27,7 +28,7 @@ record GoingBack(LedgerAccess old, Polling patience) {
         old.postings(account).stream()
             .collect(groupingBy(Posting::asset, TreeMap::new, Collectors.toList()))
             .forEach((_, ofAsset) -> shares.addAll(stillHere(ofAsset)));
-        var _ = out.handOut(shares, old, UnaryOperator.identity());
+        var _ = out.handOut(shares, old, Consistency.FRESH, UnaryOperator.identity());
       }
     }
     return old.holdings(Transit.OUT).positions().stream()

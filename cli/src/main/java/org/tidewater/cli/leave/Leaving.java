@@ -91,11 +91,11 @@ final class Leaving {
   /** Sends nothing more, and spreads what has left already. Returns what is then in transit. */
   List<String> windUp() throws IOException {
     resume();
-    return leftInTransit();
+    return leftInTransit(Consistency.FRESH);
   }
 
   private void resume() throws IOException {
-    if (out.exists()) {
+    if (out.exists(dividends.discreetly())) {
       Transit.open(next, List.of(in.account()));
       awaitAndSpread();
       Answers.requireNoneUnapproved(old);
@@ -119,7 +119,7 @@ final class Leaving {
 
   /** Changes nothing. Says what a run would move, or throws why it would not begin. */
   String rehearse() throws IOException {
-    Holdings all = old.holdings(null);
+    Holdings all = old.holdings(null, dividends.discreetly());
     requireReady(all);
     List<Position> held = toGather(all);
     dividends.whyUnsure().ifPresent(why -> progress.accept("it could not finish yet: " + why));
@@ -134,7 +134,7 @@ final class Leaving {
    */
   private void gather() throws IOException {
     for (int pass = 1; ; pass++) {
-      Holdings all = old.holdings(null);
+      Holdings all = old.holdings(null, dividends.discreetly());
       List<Position> held = toGather(all);
       if (!held.isEmpty()) {
         requireReady(all);
@@ -182,7 +182,7 @@ final class Leaving {
         Transit.gathered(sent).stream()
             .filter(one -> !underWay.contains(one.asset()) && !returned.contains(one.id()))
             .toList();
-    int count = in.handOut(arrived, old, Leaving::placeOf);
+    int count = in.handOut(arrived, old, dividends.discreetly(), Leaving::placeOf);
     if (count > 0) {
       progress.accept("spread " + count + " positions at " + next.ledger());
     }
@@ -190,7 +190,7 @@ final class Leaving {
 
   private void requireReady(Holdings all) throws IOException {
     requireNothingElsewhere(all);
-    Optional<String> open = openWork();
+    Optional<String> open = openWork(dividends.discreetly());
     if (open.isPresent()) {
       throw new IOException(open.get());
     }
@@ -211,8 +211,11 @@ final class Leaving {
   }
 
   private List<String> leftOver() throws IOException {
-    List<String> left = new ArrayList<>();
-    for (Position one : old.holdings(null).positions()) {
+    // What can still bring something comes first, or it could arrive between the two reads.
+    List<String> left = new ArrayList<>(dividends.unpaid());
+    Consistency consistency = left.isEmpty() ? Consistency.FRESH : Consistency.AS_IT_STANDS;
+    openWork(consistency).ifPresent(left::add);
+    for (Position one : old.holdings(null, consistency).positions()) {
       left.add(
           "%s at %s; %s"
               .formatted(
@@ -222,15 +225,13 @@ final class Leaving {
                       ? "only a corporate action can debit it"
                       : "run this again"));
     }
-    left.addAll(leftInTransit());
-    openWork().ifPresent(left::add);
-    left.addAll(dividends.unpaid());
+    left.addAll(leftInTransit(consistency));
     return left;
   }
 
-  private List<String> leftInTransit() throws IOException {
+  private List<String> leftInTransit(Consistency ofOld) throws IOException {
     List<String> left = new ArrayList<>();
-    Set<String> underWay = out.balances().keySet();
+    Set<String> underWay = out.balances(ofOld).keySet();
     for (Position one : next.holdings(Transit.IN + "/" + old.ledger()).positions()) {
       if (!one.account().equals(in.account())) {
         left.add(ofAnotherMove(one, next));
@@ -241,10 +242,10 @@ final class Leaving {
     return left;
   }
 
-  private Optional<String> openWork() throws IOException {
-    List<Open> open = old.instructions(null);
+  private Optional<String> openWork(Consistency consistency) throws IOException {
+    List<Open> open = old.instructions(null, consistency);
     if (open.isEmpty()) {
-      return old.anyPending()
+      return old.anyPending(consistency)
           .map(one ->
               "%s has messages that wait for the rest of their pool, such as %s; let them settle, or cancel them"
                   .formatted(old.ledger(), one));

@@ -61,12 +61,16 @@ interface LedgerAccess {
   }
 
   /** Those that name this account, or with null all. */
-  List<Open> instructions(@Nullable String account) throws IOException;
+  List<Open> instructions(@Nullable String account, Consistency consistency) throws IOException;
+
+  default List<Open> instructions(@Nullable String account) throws IOException {
+    return instructions(account, Consistency.FRESH);
+  }
 
   /**
    * The reference of something that is open for securities. It may wait for the rest of its pool.
    */
-  Optional<String> anyPending() throws IOException;
+  Optional<String> anyPending(Consistency consistency) throws IOException;
 
   /** The references of this client's that wait for a second person. */
   List<String> unapproved();

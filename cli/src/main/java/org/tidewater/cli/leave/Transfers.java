@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.InstructionRequest;
 import org.tidewater.api.json.InstructionRequest.Side;
 import org.tidewater.api.json.InstructionStatus;
@@ -37,7 +38,7 @@ record Transfers(Transit out, Transit in, Polling patience) {
 
   /** Sends all that is in transit. Returns the number of transfers. */
   int send(String run, Instant deadline) throws IOException {
-    List<Map.Entry<String, BigDecimal>> all = List.copyOf(out.balances().entrySet());
+    List<Map.Entry<String, BigDecimal>> all = List.copyOf(out.balances(Consistency.FRESH).entrySet());
     for (var some : all.stream().gather(Gatherers.windowFixed(ASSETS_AT_ONCE)).toList()) {
       List<String> tickets = new ArrayList<>();
       for (Receipt receipt :

@@ -92,13 +92,13 @@ record Transit(LedgerAccess books, String account) {
     return parts.matches() && parts.group("try") != null ? parts.group(1) : "";
   }
 
-  boolean exists() throws IOException {
-    return !books.holdings(account).accounts().isEmpty();
+  boolean exists(Consistency consistency) throws IOException {
+    return !books.holdings(account, consistency).accounts().isEmpty();
   }
 
-  Map<String, BigDecimal> balances() throws IOException {
+  Map<String, BigDecimal> balances(Consistency consistency) throws IOException {
     Map<String, BigDecimal> all = new TreeMap<>();
-    books.holdings(account).positions().forEach(one -> all.put(one.asset(), one.amount()));
+    books.holdings(account, consistency).positions().forEach(one -> all.put(one.asset(), one.amount()));
     return all;
   }
 
@@ -108,14 +108,14 @@ record Transit(LedgerAccess books, String account) {
    *
    * @param place gives the account in these books for one of the old ledger's
    */
-  int handOut(List<Share> shares, LedgerAccess old, UnaryOperator<String> place)
+  int handOut(List<Share> shares, LedgerAccess old, Consistency ofOld, UnaryOperator<String> place)
       throws IOException {
     List<Share> due = stillDue(shares);
     if (due.isEmpty()) {
       return 0;
     }
     Map<String, String> byAlias =
-        old.holdings(null).accounts().stream().collect(toMap(Aliases::of, place));
+        old.holdings(null, ofOld).accounts().stream().collect(toMap(Aliases::of, place));
     Function<Share, String> owner = one -> requireNonNull(byAlias.get(one.alias()));
     open(books, due.stream().map(owner).distinct().toList());
     Answers answers = new Answers(books);

@@ -92,7 +92,7 @@ final class BareNetwork {
   private final Map<String, Ledger> ledgers = new LinkedHashMap<>();
   private final Random secrets = new Random(1);
 
-  /** What each ledger lists as its corporate actions. */
+  /** What each ledger lists as its corporate actions. Each of its fresh reads then asks its parent. */
   final Map<String, List<CorporateAction>> actions = new LinkedHashMap<>();
 
   /** The limits that each ledger reports, where they are not its real ones. */
@@ -155,7 +155,7 @@ final class BareNetwork {
     var payment = InstructionRequest.deliver(reference, deadline).leg(asset, units, MAIN);
     root.instruct(List.of(payment.ticket(ticket).build())).getFirst().orThrow();
     pass(1_000);
-    assertThat(old.instructions(null)).isEmpty();
+    assertThat(old.instructions(null, Consistency.FRESH)).isEmpty();
   }
 
   void suspend(String parent, String child, boolean isOn) {
@@ -241,7 +241,8 @@ final class BareNetwork {
       atEachStep.run();
       Ledger ledger = BareNetwork.this.ledger(name);
       for (Tree tree : Tree.values()) {
-        if (ledger.config().branch(tree) != null && ledger.syncTarget(tree, null) != null) {
+        boolean isOwed = tree == Tree.SECURITIES && actions.containsKey(name);
+        if (isOwed || (ledger.config().branch(tree) != null && ledger.syncTarget(tree, null) != null)) {
           outside.add(nowMillis + " " + name + " asks in " + tree);
           pass(3 * HOP_MILLIS);
         }
@@ -293,7 +294,7 @@ final class BareNetwork {
     }
 
     @Override
-    public List<Open> instructions(@Nullable String account) {
+    public List<Open> instructions(@Nullable String account, Consistency consistency) {
       AccountPath path = account == null ? null : new AccountPath(account);
       var query =
           new OpenInstructions.Query(
@@ -306,7 +307,8 @@ final class BareNetwork {
               null,
               Integer.MAX_VALUE);
       List<Open> all = new ArrayList<>();
-      for (var row : fresh().allOpenInstructions(query, nowMillis).get().rows()) {
+      Ledger ledger = consistency == Consistency.FRESH ? fresh() : BareNetwork.this.ledger(name);
+      for (var row : ledger.allOpenInstructions(query, nowMillis).get().rows()) {
         InstructionState state = InstructionViews.state(row.client(), row.instruction(), nowMillis);
         all.add(ApiAccess.summary(state));
       }
@@ -325,7 +327,7 @@ final class BareNetwork {
     }
 
     @Override
-    public Optional<String> anyPending() {
+    public Optional<String> anyPending(Consistency consistency) {
       return Optional.empty();
     }
 

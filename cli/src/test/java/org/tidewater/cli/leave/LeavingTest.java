@@ -81,6 +81,22 @@ class LeavingTest {
           .forEach(ItemResult::orThrow);
     }
 
+    void owe(boolean isOwed) {
+      if (isOwed) {
+        list("old", CorporateAction.Status.DUE, "100");
+      }
+    }
+
+    void list(String ledger, CorporateAction.Status status, String position) {
+      String soon = net.now().plusSeconds(600).toString();
+      var terms =
+          new CorporateAction.Terms(
+              "div-1", CorporateAction.Type.DIVIDEND, SHARES.code(), CASH.code(), "1", soon, soon, null, null);
+      net.actions.put(
+          ledger,
+          List.of(new CorporateAction(terms, status, false, null, position, null, null, null, null, null, null)));
+    }
+
     List<String> leave() throws IOException {
       return new Leaving(old, next, "run" + runs++, net::now, PATIENCE, _ -> {}).carryOut();
     }
@@ -133,11 +149,12 @@ class LeavingTest {
     }
   }
 
-  @Test
-  void twoSplitsOfTheSameTotalsSendTheSameBytesAtTheSameTimes() throws IOException {
-    List<String> few = heardOutside(2);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoSplitsOfTheSameTotalsSendTheSameBytesAtTheSameTimes(boolean isOwed) throws IOException {
+    List<String> few = heardOutside(2, isOwed);
 
-    assertThat(heardOutside(2_500)).isEqualTo(few);
+    assertThat(heardOutside(2_500, isOwed)).isEqualTo(few);
     assertThat(few).filteredOn(line -> line.contains("old-custodian>old Settled ")).hasSize(2);
     assertThat(few).filteredOn(line -> line.contains("new-bank>new Settled ")).hasSize(1);
     assertThat(few).anyMatch(line -> line.contains("asks"));
@@ -147,9 +164,10 @@ class LeavingTest {
    * No other ledger knows when the command was started. So both runs are begun such that their
    * first word outside falls at one moment, which a trial run finds.
    */
-  private static List<String> heardOutside(int accounts) throws IOException {
+  private static List<String> heardOutside(int accounts, boolean isOwed) throws IOException {
     long firstWordMillis = new BareNetwork().nowMillis + 60_000;
     House trial = new House(accounts);
+    trial.owe(isOwed);
     long startMillis = trial.net.nowMillis;
     long[] instructedMillis = {0};
     int sent = trial.net.copies.size() + trial.before.size();
@@ -163,10 +181,11 @@ class LeavingTest {
 
     House house = new House(accounts);
     house.net.pass(firstWordMillis - instructedMillis[0] + startMillis - house.net.nowMillis);
+    house.owe(isOwed);
     house.net.outside.clear();
     // So that the command has to wait, and the pace of its reads shows.
     house.net.cutOffUntilMillis = firstWordMillis + 3_000;
-    assertThat(house.leave()).isEmpty();
+    assertThat(house.leave()).hasSize(isOwed ? 1 : 0);
     house.net.pass(firstWordMillis + 60_000 - house.net.nowMillis);
     List<String> heard = List.copyOf(house.net.outside);
     house.assertMoved();
@@ -272,32 +291,7 @@ class LeavingTest {
   @Test
   void itKeepsClearOfARecordTimeThatOnlyTheNewLedgerHasHeardOf() throws IOException {
     House house = new House(2, new BareNetwork("old-custodian"));
-    String soon = house.net.now().plusSeconds(600).toString();
-    var terms =
-        new CorporateAction.Terms(
-            "div-1",
-            CorporateAction.Type.DIVIDEND,
-            SHARES.code(),
-            CASH.code(),
-            "1",
-            soon,
-            soon,
-            null,
-            null);
-    var announced =
-        new CorporateAction(
-            terms,
-            CorporateAction.Status.ANNOUNCED,
-            false,
-            null,
-            "0",
-            null,
-            null,
-            null,
-            null,
-            null,
-            null);
-    house.net.actions.put("new", List.of(announced));
+    house.list("new", CorporateAction.Status.ANNOUNCED, "0");
 
     assertThatThrownBy(house::leave).hasMessageContaining("the record time of div-1");
     assertThat(house.old.holdings(null).positions()).isEqualTo(house.before);
@@ -332,6 +326,27 @@ class LeavingTest {
     house.net.inSuspense = "";
     house.assertMoved();
     assertThat(house.leave()).isEmpty();
+  }
+
+  @Test
+  void aDividendThatIsPaidAtAnyStepIsNotLeftBehind() throws IOException {
+    for (int step = 0; step < 30; step++) {
+      House house = new House(1);
+      assertThat(house.leave()).isEmpty();
+      house.owe(true);
+      house.atStep(
+          step,
+          () -> {
+            house.net.actions.clear();
+            house.net.fund(CASH, 5);
+          });
+
+      List<String> left = house.leave();
+      house.net.atEachStep = () -> {};
+      assertThat(left.isEmpty() ? house.old.holdings(null).positions() : List.<Position>of())
+          .as("at step %d", step)
+          .isEmpty();
+    }
   }
 
   @Test
