@@ -30,7 +30,7 @@ Most pairs that began under 0.4.0 had told each other their institutions' keys i
 
 A hold that lifts itself when the card comes would spare the releases. It needs a second kind of hold in every phase of a party, for a case that the changelog's step avoids.
 
-A name that had several owners under 0.5.0, and is revoked, gets none. If its last owner is live, a hold is all that keeps an earlier owner's instruction from it, as in 0.5.0: the books do not say which card an instruction was taken under.
+A name that had several owners under 0.5.0 gets none, [even if its last owner is live](bugs/handed-over-name-survives-upgrade.md). The books do not say which card an instruction was taken under.
 
 ## What 0.5.0 still sends
 

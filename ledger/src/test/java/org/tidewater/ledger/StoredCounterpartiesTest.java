@@ -1,5 +1,6 @@
 package org.tidewater.ledger;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.CLIENT;
 import static org.tidewater.ledger.TestNetwork.EURO;
@@ -9,6 +10,7 @@ import static org.tidewater.ledger.TestNetwork.split;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
@@ -42,11 +44,18 @@ import org.tidewater.protocol.wire.ByteReader;
  * it.
  */
 class StoredCounterpartiesTest {
-  private final TestNetwork net = TestNetwork.standard();
+  private TestNetwork net;
 
   StoredCounterpartiesTest() throws IOException {
+    open(UnaryOperator.identity());
+  }
+
+  /** The edit sees each byte as one character. */
+  private void open(UnaryOperator<String> edit) throws IOException {
+    net = TestNetwork.standard();
     try (InputStream file = new GZIPInputStream(getClass().getResourceAsStream("cards-0.5.0.gz"))) {
-      ByteReader in = new ByteReader(file.readAllBytes());
+      ByteReader in =
+          new ByteReader(edit.apply(new String(file.readAllBytes(), ISO_8859_1)).getBytes(ISO_8859_1));
       net.nowMillis = in.readLong();
       List.copyOf(net.ledgers.keySet())
           .forEach(name -> net.goBack(name, in.readList(ByteReader::readBytes)));
@@ -150,6 +159,24 @@ class StoredCounterpartiesTest {
     release("beta", "new-revoked");
 
     assertEnd(Status.SETTLED, "new-revoked", "beta", "gamma");
+  }
+
+  @Test
+  void aNameThatHasHadAnotherOwnerTakesNoOpenTradeToItsLast() throws IOException {
+    // As if beta had revoked gamma's card under its third name, which is now fund2's.
+    open(books -> books.replace("{\"revoked\":{\"4 ", "{\"revoked\":{\"3 "));
+
+    assertThat(Cards.add(net, "beta", Cards.newest(net, "fund2"))).isEqualTo(Result.DONE);
+    release("fund2", "new");
+    assertThat(release("beta", "new"))
+        .isEqualTo(new Result.Refused(Refusal.COUNTERPARTY_REVOKED, Field.NONE));
+    net.apply("beta", new Command.Cancel(CLIENT, new Reference("new")));
+
+    assertEnd(Status.CANCELLED, "new", "beta", "fund2");
+    net.submit("beta", sale("fund2", ByName.PLAIN));
+    net.pass(5_000);
+    assertThat(net.ledgers.get("fund2").allegements(0, 99))
+        .anyMatch(one -> one.counterparty().value().equals("beta"));
   }
 
   @Test

@@ -64,7 +64,7 @@ final class OldCounterparties {
     List.of("loans", "siblings").forEach(sections::remove);
     ByteReader in = sections.read(TAG);
     sections.put(TAG, out -> convert(new Transcript(0, in, out), isFund));
-    OldCircuits.migrate(sections, number -> contacts.get(number - 1).owner().isPresent());
+    OldCircuits.migrate(sections, this::staysLive);
     sections.put(
         "revoked-owners",
         out ->
@@ -127,19 +127,35 @@ final class OldCounterparties {
 
   private void write(int number, OldContact contact, ByteWriter out) {
     boolean isRevoked = contact.cards().isEmpty();
+    boolean isMixed = wasHandedOver(number);
     contact.name().write(out);
     out.writeNullable(
-        (isRevoked ? formerOwner(number) : contact.owner()).orElse(null),
+        isMixed ? null : (isRevoked ? formerOwner(number) : contact.owner()).orElse(null),
         (owner, _) -> out.writeString(owner));
     out.writeList(
         isRevoked ? formerNames(number, contact) : contact.cards().getLast().names(),
         PartyName::write);
     out.writeInt(contact.knownGeneration())
-        .writeList(cardsOf(contact), Card::write)
+        .writeList(isMixed ? List.of() : cardsOf(contact), Card::write)
         .writeList(contact.revoked(), CardKey::write)
         .writeList(
-            contact.owner().isPresent() ? contact.keys() : List.<OldContact.Key>of(),
+            staysLive(number) ? contact.keys() : List.<OldContact.Key>of(),
             (key, _) -> key.pair().write(out.writeInt(key.theirGeneration())));
+  }
+
+  private boolean staysLive(int number) {
+    return contacts.get(number - 1).owner().isPresent() && !wasHandedOver(number);
+  }
+
+  /**
+   * Its open trades may have been meant for the earlier owner, so it ends like a revoked one. Its
+   * card, added again, makes a new counterparty.
+   */
+  private boolean wasHandedOver(int number) {
+    Optional<String> now = contacts.get(number - 1).owner();
+    return now.isPresent()
+        && revokedOwners.getOrDefault(number, List.of()).stream()
+            .anyMatch(earlier -> !earlier.isEmpty() && !earlier.equals(now.get()));
   }
 
   /** If a name has had several, its open trades may be with any, so no card may continue it. */
@@ -172,7 +188,7 @@ final class OldCounterparties {
   private List<Integer> outdated() {
     return IntStream.rangeClosed(1, contacts.size())
         .filter(number -> !contacts.get(number - 1).cards().isEmpty())
-        .filter(number -> contacts.get(number - 1).owner().isEmpty())
+        .filter(number -> !staysLive(number))
         .boxed()
         .toList();
   }
