@@ -15,6 +15,7 @@ import org.tidewater.server.disk.DiskFailedException;
 import org.tidewater.server.loop.Errors;
 import org.tidewater.server.upgrade.LastSwitch;
 import org.tidewater.server.upgrade.Releases;
+import org.tidewater.server.upgrade.SwitchAudit;
 
 /**
  * Runs a node as the whole process. It has no orderly shutdown: all that it acknowledged is already
@@ -75,6 +76,9 @@ public final class NodeMain {
     haltOnAnyError();
     Set<LedgerName> names = unbroken.stream().map(LedgerName::new).collect(Collectors.toSet());
     try {
+      if (!hasRehearsed) {
+        SwitchAudit.runIfSwitching(configFile);
+      }
       Node node = Node.start(configFile, names, synced, NodeMain::halt);
       if (!hasRehearsed) {
         SelfWarming.start(configFile, node::loggedBytes);

@@ -18,7 +18,6 @@ import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.table.Salt;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.port.Disk;
-import org.tidewater.replica.store.PostingsAudit;
 import org.tidewater.replica.store.Store;
 import org.tidewater.server.config.ConfigFiles;
 import org.tidewater.server.config.FixedSettings;
@@ -32,6 +31,7 @@ import org.tidewater.server.disk.Folders;
 import org.tidewater.server.trust.Directory;
 import org.tidewater.server.trust.NodeTls;
 import org.tidewater.server.upgrade.Releases;
+import org.tidewater.server.upgrade.SwitchAudit;
 
 /**
  * What a staged release does while another serves. It changes nothing on disk. There is no way back
@@ -86,11 +86,7 @@ final class Rehearsal {
         throw new IOException(replica.name() + ": " + unfit);
       }
     }
-    if (PostingsAudit.lastFalsePage(books, disk).isPresent()) {
-      throw new IOException(
-          replica.name()
-              + ": some postings on this disk are not the ledger's own. Stop this replica, move its data directory aside, and start it, so that it copies from its peers");
-    }
+    SwitchAudit.requireOwnPostings(books, disk);
     return books.limits().memoryMib();
   }
 

@@ -37,6 +37,15 @@ public record LastSwitch(int version, String from, String to, Map<LedgerName, Co
     data.write(FILE, ConfigFiles.toJson(this));
   }
 
+  /** Whether the data has been handed to these rules, and has yet to start under them. */
+  static boolean isUnfinished(NodeConfig node, Path data) throws IOException {
+    LastSwitch last = in(data);
+    List<Path> settings = settingsIn(data, node);
+    return last != null
+        && !settings.isEmpty()
+        && last.from.equals(FixedSettings.read(settings.getFirst()).rules());
+  }
+
   /** Brings each host's recorded settings up to a switch to these rules, and returns its Stops. */
   public static Map<LedgerName, Command.Stop> finish(NodeConfig node, DataDirectory data)
       throws IOException {
