@@ -59,6 +59,13 @@ public record Condition(
         .toList();
   }
 
+  /** From a loss until its operator has both resumed it and cleared its alarms. */
+  public boolean mendsLoss() {
+    return alarms.containsKey("restored")
+        || alarms.containsKey("rebuilt")
+        || (draining && (cardsHeld != null || keepsAllPostings != null));
+  }
+
   /** Whether the ledger may have gone back in time. */
   public enum Stage {
     SERVING,

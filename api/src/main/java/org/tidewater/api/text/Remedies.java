@@ -12,12 +12,14 @@ public final class Remedies {
 
   public static final String POSTINGS_EXPIRING = "postings_expiring";
 
-  private static final Map<String, String> OF_HISTORY =
+  private static final Map<String, String> BY_ALARM =
       Map.of(
           HISTORY_INCOMPLETE,
           "this replica is fetching it, so keep the others' disks until then",
           POSTINGS_EXPIRING,
           "to keep them, run 'tidewater limits --raise postings_days=N'",
+          "parent_unheard",
+          "if that lasts, run 'tidewater next-step'",
           "store_unreachable",
           "check the object store and object-store.json; the log says why",
           "store_damaged",
@@ -50,8 +52,8 @@ public final class Remedies {
   /** The alarm's name, with its remedy if it has one that fits in a line. */
   public static String explain(String alarm) {
     String name = alarm.toLowerCase(Locale.ROOT);
-    if (OF_HISTORY.containsKey(name)) {
-      return alarm + " (" + OF_HISTORY.get(name) + ")";
+    if (BY_ALARM.containsKey(name)) {
+      return alarm + " (" + BY_ALARM.get(name) + ")";
     } else if (!name.endsWith(NEAR_LIMIT)) {
       return alarm;
     }

@@ -156,11 +156,12 @@ public final class CounterpartyCommand {
       Map<LedgerName, ClientProfile> profiles = new LinkedHashMap<>();
       try (Connector connector = new Connector(1)) {
         for (LedgerName name : Introductions.traders(TopologyFile.read(folder.topologyFile()))) {
-          // Like every procedure of an operator's, it works after a loss.
+          // Like 'add', it is one of the steps after a loss.
           ClientProfile profile = folder.readProfile(name);
-          profiles.put(
-              name,
-              profile.inEpoch(connector.client(profile).credentials().whoAmI().join().epoch()));
+          LedgerClient client = connector.client(profile);
+          long epoch = LedgerCommand.epochOfBooks(client);
+          boolean takesUp = epoch != profile.epoch() && ProcedureCommand.isMendingLoss(client);
+          profiles.put(name, takesUp ? profile.inEpoch(epoch) : profile);
         }
       }
       Introductions.exchange(profiles.keySet(), name -> requireNonNull(profiles.get(name)));
@@ -223,7 +224,7 @@ public final class CounterpartyCommand {
       name = "retire",
       description =
           "Ends this ledger's old cards. Whoever lacks the newest can no longer trade with it by name.")
-  static final class Retire extends ProcedureCommand {
+  static final class Retire extends AnyEpochCommand {
     @Override
     protected boolean run(LedgerClient client) {
       int newest = client.counterparties().card().join().generation();
@@ -241,7 +242,7 @@ public final class CounterpartyCommand {
   @Command(
       name = "revoke",
       description = "Stops trusting a counterparty's cards. Its open trades are put on hold.")
-  static final class Revoke extends ProcedureCommand {
+  static final class Revoke extends AnyEpochCommand {
     @Parameters(paramLabel = "NAME", description = "Its name, or an alias.")
     private String name = "";
 

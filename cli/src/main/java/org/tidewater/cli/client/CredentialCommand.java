@@ -213,7 +213,7 @@ public final class CredentialCommand {
   @Command(
       name = "revoke",
       description = "Revokes a credential, and ends its event streams. Its instructions go on.")
-  static final class Revoke extends ProcedureCommand {
+  static final class Revoke extends AnyEpochCommand {
     @Parameters(paramLabel = "NAME", description = "The credential's name.")
     private String name = "";
 

@@ -95,11 +95,15 @@ public abstract class LedgerCommand extends Subcommand {
   protected void checkReplicas(ClientProfile found) {}
 
   /**
-   * Never true of a command that instructs or controls an instruction, or a script that is run
-   * again after a loss would act again.
+   * The epoch in which it writes. Always the profile's for a command that instructs or controls an
+   * instruction, or a script that is run again after a loss would act again.
    */
-  protected boolean worksInAnyEpoch() {
-    return false;
+  protected long epochFor(LedgerClient client, long ofProfile) {
+    return ofProfile;
+  }
+
+  static long epochOfBooks(LedgerClient client) {
+    return client.credentials().whoAmI().join().epoch();
   }
 
   @Override
@@ -118,7 +122,7 @@ public abstract class LedgerCommand extends Subcommand {
       }
       checkReplicas(found);
       LedgerClient client = connector.client(found, options);
-      long epoch = worksInAnyEpoch() ? client.credentials().whoAmI().join().epoch() : found.epoch();
+      long epoch = epochFor(client, found.epoch());
       boolean done =
           run(epoch == found.epoch() ? client : connector.client(found.inEpoch(epoch), options));
       return done ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;

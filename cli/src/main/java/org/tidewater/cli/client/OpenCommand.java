@@ -11,7 +11,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "open", description = "Opens leaf accounts. Opening one again changes nothing.")
-public final class OpenCommand extends ProcedureCommand {
+public final class OpenCommand extends AnyEpochCommand {
   @Parameters(
       arity = "1..*",
       paramLabel = "ACCOUNT",

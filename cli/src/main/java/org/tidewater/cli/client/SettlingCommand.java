@@ -55,8 +55,8 @@ abstract class SettlingCommand extends InstructingCommand {
   }
 
   @Override
-  protected final boolean worksInAnyEpoch() {
-    return claims();
+  protected final long epochFor(LedgerClient client, long ofProfile) {
+    return claims() ? epochOfBooks(client) : ofProfile;
   }
 
   @Spec

@@ -1,7 +1,7 @@
 package org.tidewater.cli.leave;
 
 import org.tidewater.api.client.LedgerClient;
-import org.tidewater.cli.client.ProcedureCommand;
+import org.tidewater.cli.client.AnyEpochCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
       "Closes the omnibus of a child that has left, if it is empty.",
       "Needs an operator's credential. 'resume --child' opens it again."
     })
-public final class CloseChildCommand extends ProcedureCommand {
+public final class CloseChildCommand extends AnyEpochCommand {
   @Option(names = "--child", paramLabel = "NAME", required = true, description = "The child.")
   private String child = "";
 

@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.client.OperatorClient;
 import org.tidewater.api.json.Condition;
-import org.tidewater.cli.client.ProcedureCommand;
+import org.tidewater.cli.client.AnyEpochCommand;
 import org.tidewater.cli.local.Polling;
 import picocli.CommandLine.Option;
 
 /** What suspending and draining share: waiting until the work that was open has ended. */
-abstract class ClosingCommand extends ProcedureCommand {
+abstract class ClosingCommand extends AnyEpochCommand {
   @Option(
       names = "--wait",
       paramLabel = "SECONDS",

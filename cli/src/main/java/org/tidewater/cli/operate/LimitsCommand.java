@@ -18,7 +18,7 @@ import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.ErrorCode;
 import org.tidewater.api.json.Json;
-import org.tidewater.cli.client.ProcedureCommand;
+import org.tidewater.cli.client.AnyEpochCommand;
 import org.tidewater.ledger.config.Limit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -29,7 +29,7 @@ import picocli.CommandLine.Option;
       "Shows a ledger's limits, or raises them while it runs.",
       "A limit is never lowered. For memory_mib, every replica's heap must have room first. Needs an operator's credential."
     })
-public final class LimitsCommand extends ProcedureCommand {
+public final class LimitsCommand extends AnyEpochCommand {
   private static final int DIAL_MILLIS = 5_000;
 
   /** Longer than a proxy tries a replica that is down, and shorter than a handshake may take. */

@@ -16,6 +16,11 @@ public final class RequireTotalsCommand extends ProcedureCommand {
   private boolean off;
 
   @Override
+  protected boolean isStepAfterLoss() {
+    return !off;
+  }
+
+  @Override
   protected boolean run(LedgerClient client) {
     print(
         client.operator().requireTotals(!off).join(),

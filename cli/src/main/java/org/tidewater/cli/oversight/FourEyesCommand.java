@@ -47,6 +47,11 @@ public final class FourEyesCommand extends ProcedureCommand {
   private boolean off;
 
   @Override
+  protected boolean isStepAfterLoss() {
+    return !off;
+  }
+
+  @Override
   protected boolean run(LedgerClient client) {
     boolean wanted = on || payments || moves || !limits.isEmpty() || !quantities.isEmpty();
     require(!(wanted && off), "--off goes with no other choice");

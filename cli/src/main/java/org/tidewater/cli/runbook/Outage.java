@@ -68,6 +68,7 @@ public final class Outage {
             .say("If the other machines are left, start them, even with empty disks:")
             .run(lines.up());
     if (!group.answers().isEmpty()) {
+      offerVouch(group, step);
       return step.say("Give each one that is gone a new machine:")
           .run(lines.inFolder("replace", "--replica N", "--host HOST"));
     }
@@ -79,6 +80,16 @@ public final class Outage {
             "If every machine is lost, bring it back from its keeper. For other machines, add --hosts:")
         .run(lines.inFolder("recover"))
         .say("If the keeper is lost too, see 'Restore a backup' in docs/operate/backups.md.");
+  }
+
+  /** Only a majority can serve, so a vouch among fewer would change nothing. */
+  private void offerVouch(GroupStatus group, Step step) {
+    List<LedgerStatus> probing =
+        group.answers().stream().filter(one -> one.role() == LedgerStatus.Phase.PROBING).toList();
+    if (group.answers().size() > group.replicas() / 2 && !probing.isEmpty()) {
+      step.say("If one is gone, vouch for each of these that runs on the very disk that it last wrote to:");
+      probing.forEach(one -> step.run(lines.at("vouch", "--replica " + one.replica(), "--disk-is-current")));
+    }
   }
 
   private Step keeper(Cover cover) {

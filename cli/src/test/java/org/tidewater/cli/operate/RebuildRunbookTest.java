@@ -86,6 +86,7 @@ class RebuildRunbookTest {
     live.succeed("open --ledger alder growth/b");
 
     assertNothingOldActs();
+    assertThat(live.fail("require-totals --off --ledger alder")).contains("books_lost");
     claim();
     allocateTheRest();
     assertThat(live.succeed(BALANCES + ACCOUNT)).isEqualTo(before);
@@ -96,7 +97,9 @@ class RebuildRunbookTest {
     live.succeed("clear-alarms --ledger alder");
     assertThat(live.succeed("next-step --ledger alder")).contains("nothing is left to do");
     assertNothingOldActs();
+    assertOldProceduresOnlyRestrict();
     live.renewProfile(ALDER);
+    live.succeed("resume --ledger alder");
     trade();
 
     recoverFromAKeeperThatWasBehind();
@@ -173,6 +176,21 @@ class RebuildRunbookTest {
     assertThat(live.fail("new-profile --ledger alder --out " + folder.resolve("growth-desk.json")))
         .contains("give --out a new file");
     assertThat(live.succeed(BALANCES + "growth --as-it-stands")).isEqualTo(before);
+  }
+
+  private void assertOldProceduresOnlyRestrict() {
+    live.succeed("drain --ledger alder");
+    live.succeed("credential revoke auditor --ledger alder");
+    for (String line :
+        List.of(
+            "resume",
+            "credential issue auditor --role reader --out " + folder.resolve("again.json"),
+            "counterparty rotate",
+            "four-eyes --on")) {
+      assertThat(live.fail(line + " --ledger alder")).contains("books_lost", "new-profile");
+    }
+    assertThat(live.succeed("four-eyes --ledger alder")).contains("Nothing needs a second person");
+    assertThat(live.client(ALDER).operator().freshCondition().join().draining()).isTrue();
   }
 
   private void claim() throws IOException {

@@ -56,6 +56,17 @@ class OutageTest {
           3 | true  | loading | none          | next-step --ledger alder
           """)
   void withNoLeader(int answers, boolean hasKeeper, String state, String obstacle, String last) {
+    assertThat(commands(probing(answers, hasKeeper, state, obstacle))).last().isEqualTo("tidewater " + last);
+  }
+
+  @Test
+  void twoReplicasThatProbeBesideADeadOneAreOfferedAVouch() {
+    assertThat(commands(probing(2, true, "asking", "none")))
+        .contains("tidewater vouch --ledger alder --replica 1 --disk-is-current");
+    assertThat(commands(probing(1, true, "asking", "none"))).noneMatch(one -> one.contains("vouch"));
+  }
+
+  private static Step probing(int answers, boolean hasKeeper, String state, String obstacle) {
     List<LedgerStatus> replicas =
         IntStream.range(0, answers)
             .mapToObj(replica ->
@@ -68,12 +79,9 @@ class OutageTest {
                     LedgerStatus.class))
             .toList();
 
-    Step step =
-        new Outage(HERE, hasKeeper)
+    return new Outage(HERE, hasKeeper)
             .withoutLeader(
                 new GroupStatus(3, replicas), _ -> condition("halted", "halted", state, obstacle));
-
-    assertThat(commands(step)).last().isEqualTo("tidewater " + last);
   }
 
   @Test

@@ -94,7 +94,7 @@ public final class Refusals {
           ApiError.of(
               ErrorCode.UNAVAILABLE,
               null,
-              "every replica has restarted, and the ledger waits for its parents to confirm its books");
+              "every replica has restarted, and the ledger waits for its parents to confirm its books; if that lasts, its operator should run 'tidewater next-step'");
       case OVERLOADED ->
           ApiError.of(
               ErrorCode.OVERLOADED, null, "too many requests are waiting; try again shortly");
