@@ -160,7 +160,7 @@ public final class CounterpartyCommand {
           ClientProfile profile = folder.readProfile(name);
           LedgerClient client = connector.client(profile);
           long epoch = LedgerCommand.epochOfBooks(client);
-          boolean takesUp = epoch != profile.epoch() && ProcedureCommand.isMendingLoss(client);
+          boolean takesUp = epoch != profile.epoch() && client.operator().freshCondition().join().mendsLoss();
           profiles.put(name, takesUp ? profile.inEpoch(epoch) : profile);
         }
       }

@@ -1,6 +1,7 @@
 package org.tidewater.cli.operate;
 
 import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.Condition;
 import org.tidewater.cli.client.ProcedureCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -16,8 +17,8 @@ public final class RequireTotalsCommand extends ProcedureCommand {
   private boolean off;
 
   @Override
-  protected boolean isStepAfterLoss() {
-    return !off;
+  protected boolean isStepAfterLoss(Condition now) {
+    return !off && now.mendsLoss();
   }
 
   @Override

@@ -40,6 +40,14 @@ public final class ResumeCommand extends ProcedureCommand {
     }
   }
 
+  /** A child that was excused may return long after the other steps. */
+  @Override
+  protected boolean isStepAfterLoss(Condition now) {
+    return now.mendsLoss()
+        || now.links().stream()
+            .anyMatch(link -> link.neighbour().equals(child) && link.excused() != null);
+  }
+
   @Override
   protected boolean run(LedgerClient client) {
     OperatorClient operator = client.operator();

@@ -7,6 +7,7 @@ import static org.tidewater.ledger.command.ApprovalRule.OTHER;
 import java.util.Map;
 import java.util.TreeMap;
 import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.Condition;
 import org.tidewater.api.json.FourEyes;
 import org.tidewater.cli.client.ProcedureCommand;
 import picocli.CommandLine.Command;
@@ -47,8 +48,8 @@ public final class FourEyesCommand extends ProcedureCommand {
   private boolean off;
 
   @Override
-  protected boolean isStepAfterLoss() {
-    return !off;
+  protected boolean isStepAfterLoss(Condition now) {
+    return !off && now.mendsLoss();
   }
 
   @Override
