@@ -26,7 +26,16 @@ A move now ranks by the operator's clock, so a later one outranks any that its f
 | Refuse to recover until the tokens are confirmed | Every ledger with monitoring would need one more step, at the worst moment |
 | Leave out monitoring's too | The operator would be blind during the recovery. That token reads no account |
 
-A folder whose profile is as old as its copies still brings back that profile's token. Whoever runs `recover` is using it, and so can see that.
+## What is left
+
+A folder whose profile is as old as its copies still brings back that profile's token. After a recovery from a folder that may be old, [change that token](../../docs/integrate/credentials.md#credentials-in-a-file).
+
+`recover` cannot mend this with what is stored today. Take two histories. In one, the token was withdrawn on the machines after the folder was copied. In the other it never was. The machines are gone, and the keeper's log holds no token of the file, so `recover` reads the same bytes in both. The token must fail in the first and work in the second.
+
+| Option | Why not |
+|---|---|
+| Give the profile a new token at every recovery | It is safe in the first history. In the second it shuts out every program that has the profile, after a recovery that lost nothing |
+| Log each token that a replica's file once had and now lacks, as withdrawn for good | This would tell the histories apart. But a machine that returns from an old image lacks the newest token, and would withdraw it. So a majority must agree, which needs a new entry and a new stored table. It is not built |
 
 ## Test
 

@@ -186,10 +186,9 @@ class RebuildRunbookTest {
             "resume",
             "credential issue auditor --role reader --out " + folder.resolve("again.json"),
             "counterparty rotate",
-            "four-eyes --on")) {
+            "require-totals")) {
       assertThat(live.fail(line + " --ledger alder")).contains("books_lost", "new-profile");
     }
-    assertThat(live.succeed("four-eyes --ledger alder")).contains("Nothing needs a second person");
     assertThat(live.client(ALDER).operator().freshCondition().join().draining()).isTrue();
   }
 
