@@ -55,7 +55,8 @@ class StoredCounterpartiesTest {
     net = TestNetwork.standard();
     try (InputStream file = new GZIPInputStream(getClass().getResourceAsStream("cards-0.5.0.gz"))) {
       ByteReader in =
-          new ByteReader(edit.apply(new String(file.readAllBytes(), ISO_8859_1)).getBytes(ISO_8859_1));
+          new ByteReader(
+              edit.apply(new String(file.readAllBytes(), ISO_8859_1)).getBytes(ISO_8859_1));
       net.nowMillis = in.readLong();
       List.copyOf(net.ledgers.keySet())
           .forEach(name -> net.goBack(name, in.readList(ByteReader::readBytes)));

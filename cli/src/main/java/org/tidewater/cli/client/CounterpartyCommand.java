@@ -160,7 +160,8 @@ public final class CounterpartyCommand {
           ClientProfile profile = folder.readProfile(name);
           LedgerClient client = connector.client(profile);
           long epoch = LedgerCommand.epochOfBooks(client);
-          boolean takesUp = epoch != profile.epoch() && client.operator().freshCondition().join().mendsLoss();
+          boolean takesUp =
+              epoch != profile.epoch() && client.operator().freshCondition().join().mendsLoss();
           profiles.put(name, takesUp ? profile.inEpoch(epoch) : profile);
         }
       }

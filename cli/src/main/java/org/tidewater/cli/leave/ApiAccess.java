@@ -106,7 +106,8 @@ record ApiAccess(LedgerClient api, String client) implements LedgerAccess {
   }
 
   @Override
-  public List<Open> instructions(@Nullable String account, Consistency consistency) throws IOException {
+  public List<Open> instructions(@Nullable String account, Consistency consistency)
+      throws IOException {
     var filter = new InstructionFilter(Set.of(), account, null, null, null);
     return api.snapshots().instructions(filter, consistency).instructions().stream()
         .map(ApiAccess::summary)

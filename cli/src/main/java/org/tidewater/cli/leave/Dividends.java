@@ -45,7 +45,8 @@ record Dividends(LedgerAccess old, LedgerAccess next) {
    * then anyway.
    */
   Consistency discreetly() {
-    return old.corporateActions().stream().anyMatch(one -> one.status() != Status.ANNOUNCED && mayPay(one))
+    return old.corporateActions().stream()
+            .anyMatch(one -> one.status() != Status.ANNOUNCED && mayPay(one))
         ? Consistency.AS_IT_STANDS
         : Consistency.FRESH;
   }

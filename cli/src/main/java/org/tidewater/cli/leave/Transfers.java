@@ -38,7 +38,8 @@ record Transfers(Transit out, Transit in, Polling patience) {
 
   /** Sends all that is in transit. Returns the number of transfers. */
   int send(String run, Instant deadline) throws IOException {
-    List<Map.Entry<String, BigDecimal>> all = List.copyOf(out.balances(Consistency.FRESH).entrySet());
+    List<Map.Entry<String, BigDecimal>> all =
+        List.copyOf(out.balances(Consistency.FRESH).entrySet());
     for (var some : all.stream().gather(Gatherers.windowFixed(ASSETS_AT_ONCE)).toList()) {
       List<String> tickets = new ArrayList<>();
       for (Receipt receipt :

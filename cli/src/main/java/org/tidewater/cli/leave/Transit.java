@@ -98,7 +98,10 @@ record Transit(LedgerAccess books, String account) {
 
   Map<String, BigDecimal> balances(Consistency consistency) throws IOException {
     Map<String, BigDecimal> all = new TreeMap<>();
-    books.holdings(account, consistency).positions().forEach(one -> all.put(one.asset(), one.amount()));
+    books
+        .holdings(account, consistency)
+        .positions()
+        .forEach(one -> all.put(one.asset(), one.amount()));
     return all;
   }
 

@@ -87,8 +87,10 @@ public final class Outage {
     List<LedgerStatus> probing =
         group.answers().stream().filter(one -> one.role() == LedgerStatus.Phase.PROBING).toList();
     if (group.answers().size() > group.replicas() / 2 && !probing.isEmpty()) {
-      step.say("If one is gone, vouch for each of these that runs on the very disk that it last wrote to:");
-      probing.forEach(one -> step.run(lines.at("vouch", "--replica " + one.replica(), "--disk-is-current")));
+      step.say(
+          "If one is gone, vouch for each of these that runs on the very disk that it last wrote to:");
+      probing.forEach(
+          one -> step.run(lines.at("vouch", "--replica " + one.replica(), "--disk-is-current")));
     }
   }
 

@@ -40,7 +40,9 @@ class SwitchAuditTest {
     NodeConfig config = ConfigFiles.readNode(file);
     LoopConfig loop = config.loops().getFirst();
     try (DataDirectory data = DataDirectory.lock(file.resolveSibling("data"))) {
-      data.write(loop.host() + ".json", ConfigFiles.toJson(FixedSettings.of(config, loop).under("earlier")));
+      data.write(
+          loop.host() + ".json",
+          ConfigFiles.toJson(FixedSettings.of(config, loop).under("earlier")));
       new LastSwitch(1, "earlier", RunningRules.RULES.toString(), Map.of()).commit(data);
       assertThatNoException().isThrownBy(() -> SwitchAudit.runIfSwitching(file));
 

@@ -92,7 +92,9 @@ final class BareNetwork {
   private final Map<String, Ledger> ledgers = new LinkedHashMap<>();
   private final Random secrets = new Random(1);
 
-  /** What each ledger lists as its corporate actions. Each of its fresh reads then asks its parent. */
+  /**
+   * What each ledger lists as its corporate actions. Each of its fresh reads then asks its parent.
+   */
   final Map<String, List<CorporateAction>> actions = new LinkedHashMap<>();
 
   /** The limits that each ledger reports, where they are not its real ones. */
@@ -242,7 +244,8 @@ final class BareNetwork {
       Ledger ledger = BareNetwork.this.ledger(name);
       for (Tree tree : Tree.values()) {
         boolean isOwed = tree == Tree.SECURITIES && actions.containsKey(name);
-        if (isOwed || (ledger.config().branch(tree) != null && ledger.syncTarget(tree, null) != null)) {
+        if (isOwed
+            || (ledger.config().branch(tree) != null && ledger.syncTarget(tree, null) != null)) {
           outside.add(nowMillis + " " + name + " asks in " + tree);
           pass(3 * HOP_MILLIS);
         }

@@ -91,10 +91,20 @@ class LeavingTest {
       String soon = net.now().plusSeconds(600).toString();
       var terms =
           new CorporateAction.Terms(
-              "div-1", CorporateAction.Type.DIVIDEND, SHARES.code(), CASH.code(), "1", soon, soon, null, null);
+              "div-1",
+              CorporateAction.Type.DIVIDEND,
+              SHARES.code(),
+              CASH.code(),
+              "1",
+              soon,
+              soon,
+              null,
+              null);
       net.actions.put(
           ledger,
-          List.of(new CorporateAction(terms, status, false, null, position, null, null, null, null, null, null)));
+          List.of(
+              new CorporateAction(
+                  terms, status, false, null, position, null, null, null, null, null, null)));
     }
 
     List<String> leave() throws IOException {

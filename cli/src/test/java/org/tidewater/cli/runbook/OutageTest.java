@@ -55,14 +55,17 @@ class OutageTest {
           3 | true  | loading | none          | next-step --ledger alder
           """)
   void withNoLeader(int answers, boolean hasKeeper, String state, String obstacle, String last) {
-    assertThat(commands(probing(answers, hasKeeper, state, obstacle))).last().isEqualTo("tidewater " + last);
+    assertThat(commands(probing(answers, hasKeeper, state, obstacle)))
+        .last()
+        .isEqualTo("tidewater " + last);
   }
 
   @Test
   void twoReplicasThatProbeBesideADeadOneAreOfferedAVouch() {
     assertThat(commands(probing(2, true, "asking", "none")))
         .contains("tidewater vouch --ledger alder --replica 1 --disk-is-current");
-    assertThat(commands(probing(1, true, "asking", "none"))).noneMatch(one -> one.contains("vouch"));
+    assertThat(commands(probing(1, true, "asking", "none")))
+        .noneMatch(one -> one.contains("vouch"));
   }
 
   private static Step probing(int answers, boolean hasKeeper, String state, String obstacle) {
@@ -79,8 +82,8 @@ class OutageTest {
             .toList();
 
     return new Outage(HERE, hasKeeper)
-            .withoutLeader(
-                new GroupStatus(3, replicas), _ -> condition("halted", "halted", state, obstacle));
+        .withoutLeader(
+            new GroupStatus(3, replicas), _ -> condition("halted", "halted", state, obstacle));
   }
 
   @Test
