@@ -284,8 +284,7 @@ final class PeerCodec {
               Requests.read(in));
       case 7 -> new PeerMessage.Overloaded(in.readInt(), in.readLong());
       case 8, 62 ->
-          new PeerMessage.BarrierRequest(
-              in.readLong(), readTrees(in), Scope.read(in), tag == 62);
+          new PeerMessage.BarrierRequest(in.readLong(), readTrees(in), Scope.read(in), tag == 62);
       case 9 -> new PeerMessage.Barrier(in.readLong(), in.readLong(), in.readLong());
       case 10 -> new PeerMessage.CopyRequest(in.readLong(), Position.read(in), in.readInt());
       case 11 ->

@@ -143,7 +143,10 @@ class PacketCodecTest {
   void aReadThatClimbsToTheRootSaysSo() {
     var sync = new LinkFrame.Sync(Tree.SECURITIES, 1, Scope.NETWORK, true);
     var barrier = new PeerMessage.BarrierRequest(1, Set.of(Tree.CASH), Scope.NETWORK, true);
-    List<Envelope> packet = List.of(new Envelope(BANK, FUND, 2, sync), new Envelope(BANK, BANK, 2, new Frame.Peer(1, barrier)));
+    List<Envelope> packet =
+        List.of(
+            new Envelope(BANK, FUND, 2, sync),
+            new Envelope(BANK, BANK, 2, new Frame.Peer(1, barrier)));
 
     assertThat(PacketCodec.decode(PacketCodec.encode(packet))).isEqualTo(packet);
   }
