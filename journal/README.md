@@ -81,6 +81,10 @@ To begin, read [who decides a trade](who-decides-a-trade.md), [the keeper](keepe
 | [The ISO 20022 link](iso-link.md) | How do messages become one block, how is each change pushed, and how is a hold safe to send again? |
 | [A truthful console](console-truth.md) | How does a page add up, and know that its figures are old? |
 | [Client connections](client-connections.md) | How does a client tell a paused replica from a slow one? |
+| [One reader of set-up files](set-up-files.md) | How do positions and announcements get the guards of instructions, and a position get booked once? |
+| [A payout needs proof](proof-of-positions.md) | When may a ledger pay a dividend with no word from its operator? |
+| [Market claims](market-claims.md) | How do two parties come to the same claim? |
+| [Rechecking a feed](feed-recheck.md) | How is a change pushed when nothing has touched its instruction? |
 
 ## Overload
 
@@ -131,6 +135,7 @@ To begin, read [who decides a trade](who-decides-a-trade.md), [the keeper](keepe
 | [Bookmarks](bookmarks.md) | Who remembers a write when the machines and the keeper go back, and what may go on without the referee? |
 | [The wait while uncovered](uncovered-wait.md) | Can a bookmark take the place of an uncovered ledger's tags? |
 | [One rule for a start](one-rule-for-a-start.md) | Who decides that books may serve, and how does a sign of loss outlive its own repair? |
+| [Outcomes wait](outcomes-wait.md) | What may a child be told before anybody outside could show that it was lost? |
 
 ## Disasters
 

@@ -10,7 +10,6 @@ checks, are in `planted/`. "Reading" means that no run had failed; a test named 
 
 | Fault | More |
 |---|---|
-| `upgrade` goes on waiting once every disk was emptied during the switch. | [Upgrade waits for the keeper](bugs/upgrade-waits-for-keeper.md) |
 | `full-auction` by name told parties late in **two runs of three**. | [An auction by name](bugs/auction-by-name-collapses.md) |
 | `due-at-once` fails among all institutions. The first date that a process meets settles at **45%** of capacity against 80%, and other trades' p99 is **1,318 ms** against 1 s. Compiling seems the cause. Later dates still reach only **69% to 75%**, with the cores nearly full. | [Windows](pacing-by-window.md#what-limits-a-date) |
 | `due-at-once --release` fails, at **57%** and **76%** of capacity. Among all institutions, other trades' p99 is **1,246 ms**. Each release is a request of its own. | [Overload](../docs/internals/overload.md#the-scenarios) |
