@@ -99,20 +99,20 @@ public final class Entitlements implements SimulatedMachine.Watcher {
    */
   public List<Map<AccountPath, Long>> replay(
       LedgerName ledger, ActionTerms terms, List<Paper> papers) {
-    Map<HashLock, Long> cutoffs = cutoffsAt(ledger);
+    Map<HashLock, Long> cutoffs = cutoffsAt(cluster, ledger);
     Heard times = heard.getOrDefault(new At(ledger, terms.id()), new Heard());
     Map<AccountPath, Long> positions = new TreeMap<>();
     List<Paper> unsure = new ArrayList<>();
-    for (Paper paper : papers.stream().filter(outcomes::isSettled).toList()) {
+    for (Paper paper : papers.stream().filter(one -> !outcomes.settlementsOf(one).isEmpty()).toList()) {
       Instruction outcome = requireNonNull(outcomes.lookUp(paper));
       long millis = outcome.finishedMillis();
       if (outcome.hash() != null) {
-        if (cutoffs.getOrDefault(outcome.hash(), Long.MAX_VALUE) <= terms.recordMillis()) {
-          add(paper, ledger, terms.security(), positions);
-        }
+        outcomes.settlementsOf(paper).stream()
+            .filter(one -> cutoffs.getOrDefault(one.hash(), Long.MAX_VALUE) <= terms.recordMillis())
+            .forEach(one -> add(one, ledger, terms.security(), positions));
       } else if (paper.ledger().equals(ledger) && millis < terms.recordMillis()) {
         if (millis < times.announcedUntilMillis || millis < times.firstMillis) {
-          add(paper, ledger, terms.security(), positions);
+          add(outcomes.settlementsOf(paper).getFirst(), ledger, terms.security(), positions);
         } else if (millis <= times.recordedMillis) {
           unsure.add(paper);
         }
@@ -121,16 +121,16 @@ public final class Entitlements implements SimulatedMachine.Watcher {
     unsure.sort(Comparator.comparingLong(move -> requireNonNull(outcomes.lookUp(move)).event()));
     List<Map<AccountPath, Long>> answers = new ArrayList<>(List.of(new TreeMap<>(positions)));
     for (Paper move : unsure) {
-      add(move, ledger, terms.security(), positions);
+      add(outcomes.settlementsOf(move).getFirst(), ledger, terms.security(), positions);
       answers.add(new TreeMap<>(positions));
     }
     return answers.reversed();
   }
 
   private void add(
-      Paper paper, LedgerName ledger, Asset security, Map<AccountPath, Long> positions) {
+      RebuildJudge.Settlement settlement, LedgerName ledger, Asset security, Map<AccountPath, Long> positions) {
     outcomes.post(
-        paper,
+        settlement,
         null,
         (pocket, units) -> {
           if (pocket.ledger().equals(ledger) && pocket.asset().equals(security)) {
@@ -139,7 +139,7 @@ public final class Entitlements implements SimulatedMachine.Watcher {
         });
   }
 
-  private Map<HashLock, Long> cutoffsAt(LedgerName ledger) {
+  static Map<HashLock, Long> cutoffsAt(Cluster cluster, LedgerName ledger) {
     Map<HashLock, Long> cutoffs = new HashMap<>();
     Postings journal = cluster.books(ledger).postings();
     new JournalLines(journal.tape(), journal.checkpoints().getFirst())

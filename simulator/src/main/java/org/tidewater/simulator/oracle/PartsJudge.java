@@ -11,6 +11,7 @@ import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Pooling;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.fail.Fail;
 import org.tidewater.ledger.posting.JournalLine;
@@ -18,6 +19,7 @@ import org.tidewater.ledger.view.BalanceQuery;
 import org.tidewater.ledger.view.Balances;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Leg;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.oracle.RebuildJudge.Paper;
 import org.tidewater.simulator.world.Violation.Promise;
@@ -73,7 +75,7 @@ public final class PartsJudge {
     }
 
     public boolean refusesParts() {
-      return sides().stream().anyMatch(side -> orderOf(side).remarks().partRule().isWhole());
+      return sides().stream().map(PartsJudge::orderOf).anyMatch(order -> order.remarks().partRule().isWhole() || Pooling.isGathered(order));
     }
 
     @Override
@@ -93,7 +95,8 @@ public final class PartsJudge {
   }
 
   private static long leastOf(Paper paper) {
-    return requireNonNull(orderOf(paper).remarks().partRule().least()).amount().units();
+    Leg least = orderOf(paper).remarks().partRule().least();
+    return least != null ? least.amount().units() : requireNonNull(orderOf(paper).securities()).units();
   }
 
   public @Nullable Instruction lookUp(Paper side) {
@@ -114,15 +117,7 @@ public final class PartsJudge {
   public void judge(Trade trade, Set<LedgerName> everOn) {
     long delivered = delivered(trade.sale);
     long paid = trade.cashUpTo(delivered);
-    if (delivered != delivered(trade.purchase)) {
-      throw Promise.NEVER_ONE_LEG.broken(
-          "of %s, the seller is told %d and the buyer %d"
-              .formatted(trade, delivered, delivered(trade.purchase)));
-    }
-    boolean maySplit =
-        !trade.refusesParts()
-            && trade.sides().stream().map(Paper::ledger).allMatch(everOn::contains);
-    trade.sides().forEach(side -> judgeOutcome(trade, lookUp(side), maySplit));
+    judgeOutcomes(trade, everOn);
     List<Long> held =
         List.of(
             balance(trade.sale, SHARES),
@@ -134,6 +129,20 @@ public final class PartsJudge {
           "%s had %d shares and %d cents, is said to have delivered %d, and leaves %s"
               .formatted(trade, trade.shares, trade.cents, delivered, held));
     }
+  }
+
+  /** Only what its sides are told, for one whose accounts another judge sees to. */
+  public void judgeOutcomes(Trade trade, Set<LedgerName> everOn) {
+    long delivered = delivered(trade.sale);
+    if (delivered != delivered(trade.purchase)) {
+      throw Promise.NEVER_ONE_LEG.broken(
+          "of %s, the seller is told %d and the buyer %d"
+              .formatted(trade, delivered, delivered(trade.purchase)));
+    }
+    boolean maySplit =
+        !trade.refusesParts()
+            && trade.sides().stream().map(Paper::ledger).allMatch(everOn::contains);
+    trade.sides().forEach(side -> judgeOutcome(trade, lookUp(side), maySplit));
   }
 
   private static void judgeOutcome(Trade trade, @Nullable Instruction outcome, boolean maySplit) {

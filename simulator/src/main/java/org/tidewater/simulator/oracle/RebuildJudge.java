@@ -8,16 +8,17 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Instruction;
+import org.tidewater.ledger.command.Match;
 import org.tidewater.ledger.command.Milestones;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
@@ -64,6 +65,9 @@ public final class RebuildJudge {
 
   record Pocket(LedgerName ledger, AccountPath account, Asset asset) {}
 
+  /** All of a paper, or one of its parts as an order of that size. A move has no hash. */
+  record Settlement(LedgerName ledger, @Nullable HashLock hash, Order order) {}
+
   private final Cluster cluster;
   private final Set<HashLock> witnessed = new HashSet<>();
 
@@ -88,20 +92,25 @@ public final class RebuildJudge {
   public void beforeLossOf(Set<LedgerName> victims, List<Paper> papers) {
     Map<HashLock, Long> prices = pricesIn(papers);
     for (Paper paper : papers) {
-      if (paper.request().order() instanceof Order.Settle order && isSettled(paper)) {
-        HashLock hash = requireNonNull(outcomeOf(paper).hash());
-        Runnable note =
-            () -> {
-              witnessed.add(hash);
-              safe.put(paper, hash);
-              if (order.byName() == null || prices.containsKey(hash)) {
-                post(paper, prices.get(hash), (pocket, units) -> reads.expect(pocket, hash, units));
-              }
-            };
-        if (!victims.contains(deciderOf(paper.ledger(), order))) {
-          note.run();
-        } else if (!victims.contains(paper.ledger())) {
-          survived.add(note);
+      for (Settlement one : settlementsOf(paper)) {
+        if (one.order() instanceof Order.Settle order) {
+          HashLock hash = requireNonNull(one.hash());
+          boolean isWhole = isSettled(paper);
+          Runnable note =
+              () -> {
+                witnessed.add(hash);
+                if (isWhole) {
+                  safe.put(paper, hash);
+                }
+                if (order.byName() == null || prices.containsKey(hash)) {
+                  post(one, prices.get(hash), (pocket, units) -> reads.expect(pocket, hash, units));
+                }
+              };
+          if (!victims.contains(deciderOf(paper.ledger(), order))) {
+            note.run();
+          } else if (!victims.contains(paper.ledger())) {
+            survived.add(note);
+          }
         }
       }
     }
@@ -205,12 +214,9 @@ public final class RebuildJudge {
     Map<HashLock, Integer> sides = new TreeMap<>();
 
     witnessed.forEach(hash -> sides.put(hash, 0));
-    for (Paper paper : papers) {
-      if (isSettled(paper)) {
-        Optional.ofNullable(outcomeOf(paper).hash())
-            .ifPresent(hash -> sides.merge(hash, 1, Integer::sum));
-      }
-    }
+    settlementsIn(papers)
+        .flatMap(one -> Stream.ofNullable(one.hash()))
+        .forEach(hash -> sides.merge(hash, 1, Integer::sum));
     sides.forEach((hash, count) -> {
       if (count != 2) {
         throw Promise.NEVER_ONE_LEG.broken(
@@ -229,13 +235,9 @@ public final class RebuildJudge {
   private Map<Pocket, Long> balancesAfter(List<Paper> papers) {
     Map<Pocket, Long> balances = new LinkedHashMap<>();
     Map<HashLock, Long> prices = pricesIn(papers);
-    papers.stream()
-        .filter(this::isSettled)
-        .forEach(paper ->
-            post(
-                paper,
-                prices.get(outcomeOf(paper).hash()),
-                (pocket, units) -> balances.merge(pocket, units, Long::sum)));
+    settlementsIn(papers)
+        .forEach(one ->
+            post(one, prices.get(one.hash()), (pocket, units) -> balances.merge(pocket, units, Long::sum)));
     return balances;
   }
 
@@ -273,19 +275,46 @@ public final class RebuildJudge {
   /** What each seller asked. Two purchases by name may swap sellers, within the tolerance. */
   private Map<HashLock, Long> pricesIn(List<Paper> papers) {
     Map<HashLock, Long> prices = new HashMap<>();
-    for (Paper paper : papers) {
-      if (paper.request().order() instanceof Order.Settle order
-          && order.holdsSecret()
-          && isSettled(paper)) {
-        prices.put(requireNonNull(outcomeOf(paper).hash()), requireNonNull(order.gets()).units());
+    for (Settlement one : settlementsIn(papers).toList()) {
+      if (one.order() instanceof Order.Settle order && order.holdsSecret()) {
+        prices.put(requireNonNull(one.hash()), requireNonNull(order.gets()).units());
       }
     }
     return prices;
   }
 
-  void post(Paper paper, @Nullable Long price, BiConsumer<Pocket, Long> books) {
-    LedgerName ledger = paper.ledger();
-    switch (paper.request().order()) {
+  private Stream<Settlement> settlementsIn(List<Paper> papers) {
+    return papers.stream().flatMap(paper -> settlementsOf(paper).stream());
+  }
+
+  /** {@link PartsJudge} checks the size of each part. */
+  List<Settlement> settlementsOf(Paper paper) {
+    Instruction found = lookUp(paper);
+    Match.Parts parts = found == null ? null : found.parts();
+    Order whole = paper.request().order();
+    if (isSettled(paper) && parts == null) {
+      return List.of(new Settlement(paper.ledger(), requireNonNull(found).hash(), whole));
+    }
+    return Stream.ofNullable(parts)
+        .flatMap(all -> all.settled().stream())
+        .map(part -> new Settlement(paper.ledger(), part.hash(), cut((Order.Settle) whole, part)))
+        .toList();
+  }
+
+  private static Order cut(Order.Settle whole, Match.Part part) {
+    return new Order.Settle(
+        whole.side(),
+        requireNonNull(whole.securities()).totalling(part.quantity()),
+        requireNonNull(whole.cash()).totalling(part.cashUnits()),
+        whole.deadline(),
+        whole.scope(),
+        0,
+        null);
+  }
+
+  void post(Settlement settlement, @Nullable Long price, BiConsumer<Pocket, Long> books) {
+    LedgerName ledger = settlement.ledger();
+    switch (settlement.order()) {
       case Order.Issue(AccountPath to, Leg leg, _) ->
           books.accept(new Pocket(ledger, to, leg.asset()), leg.amount().units());
       case Order.Redeem(AccountPath from, Leg leg) ->

@@ -101,6 +101,15 @@ final class PaperTrail {
     return paper;
   }
 
+  /** For one that its desk sends by other means. */
+  void keep(Paper paper) {
+    papers.add(paper);
+  }
+
+  void replace(Paper old, Paper reallocated) {
+    papers.set(papers.indexOf(old), reallocated);
+  }
+
   /** For a new paper, or one whose reference the books have lost. */
   void instruct(Paper paper, Consumer<Instruction> accepted) {
     told.remove(paper.reference());

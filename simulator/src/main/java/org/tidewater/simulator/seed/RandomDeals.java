@@ -95,7 +95,10 @@ final class RandomDeals {
     return names != null && mayGoByName(one, other);
   }
 
-  private void exchangeCards() {
+  void exchangeCards() {
+    if (names != null) {
+      return;
+    }
     for (LedgerName one : topology.names()) {
       topology.names().stream()
           .filter(other -> mayGoByName(one, other))

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
@@ -93,6 +94,10 @@ final class Registrars {
 
   /** Returns in how long the last payment time comes. */
   long schedule() {
+    return schedule(() -> 0);
+  }
+
+  long schedule(IntSupplier exDays) {
     long nowMillis = simulation.world().timeline().wallMillis();
     long leadMillis = cluster.layout().ladder().furthestCutoffMillis() + 200;
     long lastMillis = 0;
@@ -110,7 +115,7 @@ final class Registrars {
               dice.pick(List.of(1, 3, 10, 7_000)),
               nowMillis + recordMillis,
               nowMillis + paymentMillis,
-              0);
+              exDays.getAsInt());
       LedgerName payer = dice.pick(PAYERS);
       actions.add(terms);
       named.put(terms.id(), payer);
@@ -362,11 +367,14 @@ final class Registrars {
     return positions.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  void judge() {
-    List<ActionTerms> paid =
-        actions.stream()
+  List<ActionTerms> paid() {
+    return actions.stream()
             .filter(terms -> !regretted.contains(terms.id()) && viewAt(depository, terms) != null)
             .toList();
+  }
+
+  void judge() {
+    List<ActionTerms> paid = paid();
     paid.forEach(_ -> simulation.faults().count(FaultKind.DIVIDEND));
     judge.judge(paid, trail.papers(), named, FUNDING);
   }

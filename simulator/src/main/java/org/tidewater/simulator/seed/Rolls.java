@@ -42,6 +42,34 @@ final class Rolls {
   }
 
   void stage(ClientTraffic traffic, boolean wipes) {
+    plan(wipes);
+    for (int left = TRADES; left > 0; left--) {
+      traffic.hurryAt(dice.nextInt(SPAN_MILLIS));
+    }
+    look();
+    simulation.runFor(3 * SPAN_MILLIS);
+    heal();
+    awaitSwitches();
+    heal();
+    over = true;
+  }
+
+  /** Among another stage's work, which goes on. */
+  void pass() {
+    plan(false);
+    look();
+    simulation.runFor(3 * SPAN_MILLIS);
+    awaitSwitches();
+    simulation.runUntil("every group is whole", cluster::isWhole);
+    over = true;
+  }
+
+  private void awaitSwitches() {
+    simulation.runUntil(
+        "every switch is over", () -> cluster.machines().stream().allMatch(this::isSettled));
+  }
+
+  private void plan(boolean wipes) {
     for (SimulatedMachine machine : cluster.machines()) {
       Map<HostId, SimulatedMachine> peers = new HashMap<>();
       peersOf(machine).forEach(peer -> peers.put(peer.id(), peer));
@@ -60,16 +88,6 @@ final class Rolls {
         }
       }
     }
-    for (int left = TRADES; left > 0; left--) {
-      traffic.hurryAt(dice.nextInt(SPAN_MILLIS));
-    }
-    look();
-    simulation.runFor(3 * SPAN_MILLIS);
-    heal();
-    simulation.runUntil(
-        "every switch is over", () -> cluster.machines().stream().allMatch(this::isSettled));
-    heal();
-    over = true;
   }
 
   /** A ledger that has restarted may wait for a parent that has only just switched. */

@@ -137,6 +137,11 @@ public final class SeedRun {
       LostBooks lost = LostBooks.acrossDividends(unlucky);
       counts = counts.plus(runApart(lost.simulation(), "lost dividends", lost::run));
     }
+    Dice features = dice.fork("together");
+    if (aim.plays(Stage.TOGETHER, false)) {
+      Together all = new Together(features);
+      counts = counts.plus(runApart(all.simulation(), "all features", all::run));
+    }
     Dice lateness = dice.fork("late copies");
     return aim.plays(Stage.LATE_COPIES, lateness.percent(40))
         ? counts.plus(sendLateCopies(lateness))

@@ -157,7 +157,7 @@ final class ShortTrades {
       simulation.oracle().forgetWhatNeverLeft(victim);
     });
     NightShift operators = new NightShift(simulation, trail, false);
-    operators.alsoDoes(this::stateLostLegs);
+    operators.alsoDoes(new PartRulings(cluster, trail, trades)::stateLostLegs);
     operators.workFor(START_MILLIS);
     simulation.faults().healAll();
     operators.finish();
@@ -174,40 +174,6 @@ final class ShortTrades {
     operators.demandNothingHeld();
     operators.clearAlarms();
     finish();
-  }
-
-  /**
-   * An operator rules on lost cash as soon as anybody claims it, and asks both desks for the size
-   * of a first part that its cash does not show.
-   */
-  private void stateLostLegs() {
-    LedgerName depository = new LedgerName(TopologyBuilder.DEPOSITORY);
-    if (!cluster.isWhole()) {
-      return;
-    }
-    LedgerName cashRoot = cluster.topology().root(Tree.CASH);
-    cluster.books(cashRoot).rebuild().held().stream()
-        .filter(held -> held.isSought() && held.saidSettled())
-        .forEach(held -> trail.operate(cashRoot, new Clearing.Decide(held.hash(), true)));
-    for (Rebuild.Held held : cluster.books(depository).rebuild().held()) {
-      for (Trade trade : trades) {
-        Leg whole = new Leg(SHARES, new Amount(trade.quantity()));
-        if (held.isSought()
-            && held.saidSettled()
-            && whole.equals(held.leg())
-            && isOfAPart(held.hash(), trade)) {
-          trail.operate(
-              depository,
-              new Clearing.StateLeg(held.hash(), new Leg(SHARES, new Amount(trade.step()))));
-        }
-      }
-    }
-  }
-
-  private boolean isOfAPart(HashLock hash, Trade trade) {
-    return firms.stream()
-        .flatMap(firm -> cluster.books(firm).rebuild().suspense().legsUnder(hash).stream())
-        .anyMatch(found -> found.leg().amount().units() < trade.amount());
   }
 
   private void open(boolean hasDates) {

@@ -20,7 +20,8 @@ public enum Stage {
   DIVIDENDS(Map.of()),
   LOST_DIVIDENDS(Map.of()),
   LATE_COPIES(Map.of()),
-  SLOW_PARTS(Map.of());
+  SLOW_PARTS(Map.of()),
+  TOGETHER(Map.of());
 
   @SuppressWarnings("ImmutableEnumChecker") // Map.of
   private final Map<Draw, Boolean> needs;
@@ -44,6 +45,7 @@ public enum Stage {
         || this == DIVIDENDS
         || this == LOST_DIVIDENDS
         || this == LATE_COPIES
-        || this == SLOW_PARTS;
+        || this == SLOW_PARTS
+        || this == TOGETHER;
   }
 }

@@ -54,5 +54,9 @@ public enum Draw {
   /** Books are lost twice, most often back to the same backup. */
   SECOND_LOSS,
   /** A party of each deal changes its own accounts, about when it locks. */
-  REALLOCATIONS
+  REALLOCATIONS,
+  /** Where features meet, books are lost too. */
+  LOSS,
+  /** Where features meet, most ledgers change their release. */
+  UPGRADE
 }
