@@ -141,7 +141,7 @@ final class Registrars {
                 replica ->
                     replica.submit(
                         List.of(Command.InEpoch.of(replica.inspect().loss().epoch(), request)),
-                        _ -> {})));
+                        answer -> simulation.world().trace().note(() -> ledger + ": " + request + " gets " + answer))));
   }
 
   private @Nullable ActionView viewAt(LedgerName ledger, ActionTerms terms) {

@@ -9,13 +9,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.ApprovalRule;
 import org.tidewater.ledger.command.Approving;
+import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Rights;
 import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.replica.Replica;
@@ -29,6 +32,7 @@ import org.tidewater.simulator.world.Dice;
 final class SecondPeople {
   private static final long MOST_CASH = 400;
   private static final int LOOK_MILLIS = 400;
+  private static final ClientId SECOND = new ClientId("second-person");
 
   private final Simulation simulation;
   private final Cluster cluster;
@@ -87,10 +91,10 @@ final class SecondPeople {
             .waiting("", books.nowMillis())
             .filter(one -> !(one.request() instanceof Command.Cancel(_, var its) && ignored.contains(its)))
             .sorted(Comparator.comparing(one -> one.request() instanceof CorporateAction.Confirm))
-            .map(one -> Command.InEpoch.of(books.loss().epoch(), new Approving.Decide(one.id(), true)))
+            .map(one -> Command.InEpoch.of(books.loss().epoch(), new Access.FromFile(SECOND, Rights.OPERATOR, new Approving.Decide(one.id(), true))))
             .toList();
     if (!words.isEmpty()) {
-      leader.submit(words, _ -> {});
+      leader.submit(words, answer -> simulation.world().trace().note(() -> leader.name() + " approves " + words + ": " + answer));
     }
   }
 }

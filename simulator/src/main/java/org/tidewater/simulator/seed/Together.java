@@ -9,14 +9,19 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Status;
+import org.tidewater.ledger.config.Rules;
 import org.tidewater.ledger.rulebook.Bulletin;
 import org.tidewater.ledger.view.Alarm;
+import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.replica.config.Arrival;
 import org.tidewater.simulator.Simulation;
+import org.tidewater.simulator.fault.Fault;
 import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.oracle.DividendJudge;
@@ -36,6 +41,10 @@ public final class Together {
   private static final int OUTCOMES_MILLIS = 90_000;
   private static final int READ_EVERY_MILLIS = 1_000;
 
+  /** Today's code, which speaks only as the last release did. */
+  private static final Rules EARLIER =
+      new Rules(Rules.UNSTAMPED.stamp(), new Dialect(1, Dialect.OF_THIS_RELEASE.highest() - 1, 1, 1));
+
   private final Dice dice;
   private final boolean losesBooks;
   private final boolean upgrades;
@@ -50,6 +59,7 @@ public final class Together {
   private final Registrars registrars;
   private final NightShift operators;
   private final Claims claims;
+  private final OldRequests oldRequests;
   private long startMillis;
   private boolean isOver;
 
@@ -74,6 +84,7 @@ public final class Together {
     trades = new MixedTrades(simulation, trail, deals, secondPeople, dice.fork("trades"));
     registrars = new Registrars(simulation, trail, judge, dice.fork("registrars"));
     operators = new NightShift(simulation, trail, false);
+    oldRequests = new OldRequests(simulation, trail, dice.fork("old requests"));
     claims = new Claims(simulation, trail, judge, dice.fork("claims"));
   }
 
@@ -84,11 +95,15 @@ public final class Together {
   public void run() {
     int busyMillis = open();
     if (losesBooks) {
-      loseBooks(dice.between(busyMillis / 3, busyMillis));
+      boolean upgradesFirst = upgrades && dice.percent(60);
+      loseBooks(dice.between(busyMillis / 3, busyMillis), upgradesFirst);
+      if (upgrades && !upgradesFirst) {
+        upgrade();
+      }
       followTheRunbook();
     } else if (upgrades) {
       runTo(dice.nextInt(busyMillis));
-      new Rolls(simulation, dice.fork("releases")).pass();
+      upgrade();
       runTo(busyMillis);
     } else {
       meetFaults(busyMillis);
@@ -99,6 +114,9 @@ public final class Together {
 
   /** Returns for how long desks are busy. */
   private int open() {
+    if (upgrades && dice.percent(70)) {
+      cluster.machines().forEach(machine -> machine.putUnder(EARLIER, Arrival.NONE));
+    }
     simulation.boot();
     deals.fund();
     deals.exchangeCards();
@@ -117,6 +135,7 @@ public final class Together {
     for (int left = dice.between(20, 80); left > 0; left--) {
       trail.after(dice.nextInt(busyMillis), deals::dealOnce);
     }
+    oldRequests.sendLateCopies();
     return busyMillis;
   }
 
@@ -129,22 +148,22 @@ public final class Together {
     simulation.faults().healAll();
   }
 
-  /** Each victim goes back to a backup from any time before, which may be before its upgrade. */
-  private void loseBooks(int lossMillis) {
+  /** A backup is from any time before, which may be before its ledger's upgrade. */
+  private void loseBooks(int lossMillis, boolean upgradesFirst) {
     int percent = dice.pick(List.of(0, 15, 40));
     Set<LedgerName> victims = new LinkedHashSet<>(List.of(dice.pick(trades.parties())));
     cluster.topology().names().stream().filter(_ -> dice.percent(percent)).forEach(victims::add);
-    Map<LedgerName, byte[]> backups = new LinkedHashMap<>();
+    Map<LedgerName, Supplier<Fault>> blows = new LinkedHashMap<>();
     Map<Integer, List<Runnable>> steps = new TreeMap<>();
     for (LedgerName victim : victims) {
-      steps
-          .computeIfAbsent(dice.nextInt(lossMillis), _ -> new ArrayList<>())
-          .add(() -> backups.put(victim, simulation.backUp(victim)));
+      if (cluster.keepers().isEmpty() || dice.percent(60)) {
+        steps
+            .computeIfAbsent(dice.nextInt(lossMillis), _ -> new ArrayList<>())
+            .add(() -> blows.put(victim, backUp(victim)));
+      }
     }
-    if (upgrades) {
-      steps
-          .computeIfAbsent(dice.nextInt(lossMillis), _ -> new ArrayList<>())
-          .add(new Rolls(simulation, dice.fork("releases"))::pass);
+    if (upgradesFirst) {
+      steps.computeIfAbsent(dice.nextInt(lossMillis), _ -> new ArrayList<>()).add(this::upgrade);
     }
     steps.forEach((millis, its) -> {
       runTo(millis);
@@ -152,15 +171,45 @@ public final class Together {
     });
     runTo(lossMillis);
     trades.stopReallocating();
-    strike(backups);
+    victims.forEach(victim -> blows.computeIfAbsent(victim, this::cutOffKeeper));
+    simulation.runFor(dice.anyScale(1, 1_000));
+    for (int left = dice.pick(List.of(0, 0, 1, 3)); left > 0; left--) {
+      cutALinkOf(dice.pick(List.copyOf(victims)));
+      simulation.runFor(dice.anyScale(5, 200));
+    }
+    strike(blows);
   }
 
-  private void strike(Map<LedgerName, byte[]> backups) {
-    judge.beforeLossOf(backups.keySet(), trail.papers());
-    claims.beforeLossOf(backups.keySet());
-    backups.forEach((victim, backup) -> {
-      simulation.after(
-          dice.anyScale(1, 3_000), simulation.faults().ofKeepers().restore(victim, backup)::heal);
+  private void upgrade() {
+    new Rolls(simulation, dice.fork("releases")).pass();
+  }
+
+  private Supplier<Fault> backUp(LedgerName victim) {
+    byte[] backup = simulation.backUp(victim);
+    return () -> simulation.faults().ofKeepers().restore(victim, backup);
+  }
+
+  private Supplier<Fault> cutOffKeeper(LedgerName victim) {
+    Fault cut = simulation.faults().ofKeepers().cut(victim, true, true);
+    return () -> {
+      cut.heal();
+      return simulation.faults().ofKeepers().wipe(victim);
+    };
+  }
+
+  /** So that one neighbour sees outcomes that another does not. */
+  private void cutALinkOf(LedgerName victim) {
+    LedgerName other = dice.pick(List.copyOf(cluster.layout().config(victim).neighbours()));
+    List<LedgerName> ends = dice.shuffled(List.of(victim, other));
+    var _ = simulation.faults().cutOneWay(cluster.group(ends.getFirst()), cluster.group(ends.getLast()));
+  }
+
+  private void strike(Map<LedgerName, Supplier<Fault>> blows) {
+    judge.beforeLossOf(blows.keySet(), trail.papers());
+    claims.beforeLossOf(blows.keySet());
+    blows.forEach((victim, blow) -> {
+      oldRequests.struck(victim);
+      simulation.after(dice.anyScale(1, 3_000), blow.get()::heal);
       simulation.oracle().forgetWhatNeverLeft(victim);
     });
     keepReading();
@@ -176,7 +225,7 @@ public final class Together {
     operators.attendTo(() -> trail.isAnswered() && cluster.isWhole());
     for (LedgerName ledger : cluster.topology().names()) {
       long epoch = cluster.books(ledger).loss().epoch();
-      if (epoch != 0) {
+      if (oldRequests.cameBack(ledger, epoch)) {
         trail.takeNewProfile(ledger, epoch);
         claims.claimAt(ledger);
       }
@@ -194,6 +243,8 @@ public final class Together {
   }
 
   private void seeOut() {
+    oldRequests.sendAllAgain();
+    oldRequests.stop();
     simulation.runUntil("all is instructed", trail::isAnswered);
     if (!losesBooks) {
       trades.awaitTheFunded();
