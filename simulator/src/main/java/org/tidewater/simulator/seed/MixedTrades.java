@@ -46,6 +46,7 @@ import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.value.Tag;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.simulator.Simulation;
 import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.Introductions;
@@ -64,8 +65,11 @@ final class MixedTrades {
   /** Each trade's quantity keeps to a band of its own, so no two match by chance. */
   private static final int QUANTITY_BAND = 500;
 
+  /** Enough for parts of the default size, which is all that a block could have. */
+  private static final int LARGE_CASH = 100_000_000;
+
   private static final int MOST_TRADES = 16;
-  private static final int MOST_CASH = 10_000;
+  private static final long PLENTY = 100_000_000_000L;
   private static final int LONG_MILLIS = 3_600_000;
 
   /** One side, and the messages by which its desk sends it. */
@@ -115,9 +119,12 @@ final class MixedTrades {
   void open() {
     day = (int) (simulation.world().timeline().wallMillis() / SettlementDate.DAY_MILLIS);
     int count = dice.between(6, MOST_TRADES);
+    LedgerName cashRoot = topology.root(Tree.CASH);
     Map<LedgerName, List<AccountPath>> accounts = new TreeMap<>();
     for (LedgerName firm : topology.names(LedgerKind.INSTITUTION)) {
       accounts.put(firm, IntStream.rangeClosed(1, count).mapToObj(n -> accountOf(firm, n)).toList());
+      trail.instruct(cashRoot, new Order.Issue(Simulation.mainAccount(cashRoot), new Leg(CASH, new Amount(PLENTY))), _ -> {});
+      deals.topUp(firm, Split.of(CASH, new Amount(PLENTY), Simulation.mainAccount(firm)));
       if (dice.percent(70)) {
         trail.operate(firm, new Command.SetPause(Subtree.WHOLE, PausePolicy.OFF, Revision.ANY));
       }
@@ -127,6 +134,8 @@ final class MixedTrades {
       }
     }
     simulation.open(accounts);
+    simulation.runUntil("the cash is instructed", trail::isAnswered);
+    simulation.heal();
     IntStream.rangeClosed(1, count).forEach(this::agree);
     simulation.runUntil("the accounts are funded", trail::isAnswered);
   }
@@ -140,7 +149,7 @@ final class MixedTrades {
     LedgerName seller = firms.getFirst();
     LedgerName buyer = firms.stream().filter(one -> deals.haveCards(seller, one)).findFirst().orElseThrow();
     int quantity = number * QUANTITY_BAND + dice.nextInt(QUANTITY_BAND);
-    int amount = (int) dice.anyScale(100, MOST_CASH);
+    int amount = (int) dice.anyScale(100, 10_000) + (dice.percent(60) ? LARGE_CASH : 0);
     CommonId id = dice.percent(30) ? new CommonId(Introductions.MARKER + "mixed" + number) : null;
     int tradeDay = dice.pick(List.of(0, day - 1, day));
     boolean isDated = dice.percent(50);
