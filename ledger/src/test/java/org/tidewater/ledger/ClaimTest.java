@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
@@ -246,6 +247,19 @@ class ClaimTest extends LostSpanFixture {
 
     assertThat(claim(typo)).extracting("reason").isEqualTo(Refusal.UNKNOWN_ACCOUNT);
     assertSettled(claim(correction));
+  }
+
+  @Test
+  @ExpectedToFail(value = "claim-changes-approved-accounts", withExceptions = AssertionError.class)
+  void underFourEyesItsMakerAloneCannotChooseOtherAccounts() {
+    Order.Settle order = order(Side.RECEIVE, MAIN).withTicket(alphasTicket());
+    Command.Instruct purchase = instruct("one", order);
+    lose("beta");
+    send(new Approving.SetRule(FOUR_EYES, Revision.ANY));
+
+    var _ = claim(purchase.with(order(Side.RECEIVE, OTHER).withTicket(order.ticket())));
+
+    assertThat(beta().rebuild().suspense().size()).isEqualTo(2);
   }
 
   @Test
