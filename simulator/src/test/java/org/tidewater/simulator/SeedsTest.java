@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +22,7 @@ import org.tidewater.simulator.world.Violation.Promise;
 
 class SeedsTest {
   private static final int THREADS = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
+  private static final int BATCH = 16;
 
   @Test
   void aQuickShareOfSeedsKeepsEveryPromiseUnderEveryKindOfFault() throws InterruptedException {
@@ -49,18 +51,40 @@ class SeedsTest {
     assertThat(new SeedRun(70288).run().settlements()).isPositive();
   }
 
-  /** Too rare to count on in a hundred seeds. */
+  /**
+   * Too rare to count on in a hundred seeds. Each batch runs whole, so which seeds must pass does not
+   * depend on which finishes first.
+   */
   @Test
   void someSeedHasAnOperatorHandALegDown() {
     assertThat(
             IntStream.rangeClosed(1, 500)
-                .parallel()
-                .anyMatch(seed -> {
-                  LostBooks run = new LostBooks(new Dice(seed));
-                  run.run();
-                  return run.simulation().faults().counts().containsKey(FaultKind.LEG_HANDED_DOWN);
-                }))
+                .boxed()
+                .gather(Gatherers.windowFixed(BATCH))
+                .anyMatch(seeds -> seeds.parallelStream().map(SeedsTest::handsALegDown).toList().contains(true)))
         .isTrue();
+  }
+
+  private static boolean handsALegDown(int seed) {
+    LostBooks run = new LostBooks(new Dice(seed));
+    run.run();
+    return run.simulation().faults().counts().containsKey(FaultKind.LEG_HANDED_DOWN);
+  }
+
+  @Test
+  void everyPromiseHoldsWhereFeaturesMeet() throws InterruptedException {
+    Campaign campaign =
+        new Campaign(1, 24, Aim.parse("together,small"), 1, _ -> {}, new Campaign.Progress() {});
+    campaign.run(THREADS);
+
+    assertThat(campaign.failures()).isEmpty();
+    assertThat(campaign.tally().faults())
+        .containsKeys(
+            FaultKind.PARTLY_SETTLED,
+            FaultKind.DIVIDEND,
+            FaultKind.PAYOUT_HELD,
+            FaultKind.CLAIM,
+            FaultKind.SWITCH_OF_RELEASE);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -66,6 +67,11 @@ final class Registrars {
   private final List<ActionTerms> actions = new ArrayList<>();
   private final Set<ActionId> regretted = new HashSet<>();
   private final Map<ActionId, LedgerName> named = new TreeMap<>();
+  private final Set<Map.Entry<LedgerName, ActionId>> confirmed = new HashSet<>();
+
+  /** When each move was booked, of those that a loss may have undone since. */
+  private final Map<RebuildJudge.Paper, Long> moves = new LinkedHashMap<>();
+
   private boolean isOver;
 
   Registrars(Simulation simulation, PaperTrail trail, RebuildJudge outcomes, Dice dice) {
@@ -304,6 +310,7 @@ final class Registrars {
       mistype(ledger, terms.id(), replayed);
     }
     simulation.faults().count(FaultKind.PAYOUT_HELD);
+    confirmed.add(Map.entry(ledger, terms.id()));
     operate(ledger, new CorporateAction.Confirm(terms.id(), Revision.ANY));
   }
 
@@ -373,8 +380,28 @@ final class Registrars {
             .toList();
   }
 
+  void beforeLoss() {
+    trail.papers().stream()
+        .filter(paper -> paper.request().order() instanceof Order.Move && outcomes.isSettled(paper))
+        .forEach(move -> moves.put(move, requireNonNull(outcomes.lookUp(move)).finishedMillis()));
+  }
+
+  /** The replay cannot show this, since it leaves a lost move out as the books do. */
+  private void demandHeldWhereMovesWereLost(ActionTerms terms) {
+    moves.forEach((move, millis) -> {
+      if (move.request().order() instanceof Order.Move order
+          && order.leg().asset().equals(terms.security())
+          && millis < terms.recordMillis()
+          && !outcomes.isSettled(move)
+          && !confirmed.contains(Map.entry(move.ledger(), terms.id()))) {
+        throw Promise.PROCEEDS.broken("%s lost %s, and paid %s unaided".formatted(move.ledger(), order, terms));
+      }
+    });
+  }
+
   void judge() {
     List<ActionTerms> paid = paid();
+    paid.forEach(this::demandHeldWhereMovesWereLost);
     paid.forEach(_ -> simulation.faults().count(FaultKind.DIVIDEND));
     judge.judge(paid, trail.papers(), named, FUNDING);
   }

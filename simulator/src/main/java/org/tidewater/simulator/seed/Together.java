@@ -207,6 +207,7 @@ public final class Together {
   private void strike(Map<LedgerName, Supplier<Fault>> blows) {
     judge.beforeLossOf(blows.keySet(), trail.papers());
     claims.beforeLossOf(blows.keySet());
+    registrars.beforeLoss();
     blows.forEach((victim, blow) -> {
       oldRequests.struck(victim);
       simulation.after(dice.anyScale(1, 3_000), blow.get()::heal);
