@@ -12,14 +12,15 @@ Nothing judged market claims, so `MarketClaimJudge` is new.
 
 **That it can fail.** Three fixes were undone, one at a time, in small networks:
 
-| Undone | Seeds that failed |
+| Undone | Result |
 |---|---|
-| A gathered block stays whole | 5 of 9 |
-| A trade date that either side states counts for both | 3 of 8 |
-| A payout after a loss needs proof | M3 |
+| A gathered block stays whole | 5 of 9 seeds failed |
+| A trade date that either side states counts for both | 3 of 8 failed |
+| A payout after a loss needs proof | Caught among the first seeds |
 
-The first two are planted bugs. The first went unseen at first: a block cannot state its least part, and by default a trade of under 100,000 has only one. So most trades are now larger than that.
+All three are planted bugs. The first went unseen at first: a block cannot state its least part, and by default a trade of under 100,000 has only one. So most trades are now larger than that.
+The replay of positions cannot show the third, since it leaves out a lost move just as the books do. So a ledger that lost a move from before the record time must now be seen to wait for its operator.
 
-**What it found.** FOUND
+**What it found.** No bug in the product, in about 300 seeds, nearly all in small networks. That is few: the other stages fail about one fresh seed in 300. It is not among the stages that a plain seed draws, and `SeedsTest` runs 24 seeds of it.
 
 **What it cannot reach.** `leave` lives in the command line, and works through HTTP. An upgrade changes the rules' stamp and the level of links, but migrates no books. Books are lost once in a seed, and desks do not instruct anew afterwards.
