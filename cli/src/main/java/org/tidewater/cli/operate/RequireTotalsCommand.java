@@ -1,6 +1,7 @@
 package org.tidewater.cli.operate;
 
 import org.tidewater.api.client.LedgerClient;
+import org.tidewater.api.json.Condition;
 import org.tidewater.cli.client.ProcedureCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -14,6 +15,11 @@ import picocli.CommandLine.Option;
 public final class RequireTotalsCommand extends ProcedureCommand {
   @Option(names = "--off", description = "Takes such files again.")
   private boolean off;
+
+  @Override
+  protected boolean isStepAfterLoss(Condition now) {
+    return !off && now.mendsLoss();
+  }
 
   @Override
   protected boolean run(LedgerClient client) {
