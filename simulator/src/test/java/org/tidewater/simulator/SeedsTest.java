@@ -52,8 +52,8 @@ class SeedsTest {
   }
 
   /**
-   * Too rare to count on in a hundred seeds. Each batch runs whole, so which seeds must pass does not
-   * depend on which finishes first.
+   * Too rare to count on in a hundred seeds. Each batch runs whole, so which seeds must pass does
+   * not depend on which finishes first.
    */
   @Test
   void someSeedHasAnOperatorHandALegDown() {
@@ -61,7 +61,8 @@ class SeedsTest {
             IntStream.rangeClosed(1, 500)
                 .boxed()
                 .gather(Gatherers.windowFixed(BATCH))
-                .anyMatch(seeds -> seeds.parallelStream().map(SeedsTest::handsALegDown).toList().contains(true)))
+                .anyMatch(seeds ->
+                    seeds.parallelStream().map(SeedsTest::handsALegDown).toList().contains(true)))
         .isTrue();
   }
 

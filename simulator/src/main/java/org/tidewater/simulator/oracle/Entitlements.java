@@ -103,7 +103,8 @@ public final class Entitlements implements SimulatedMachine.Watcher {
     Heard times = heard.getOrDefault(new At(ledger, terms.id()), new Heard());
     Map<AccountPath, Long> positions = new TreeMap<>();
     List<Paper> unsure = new ArrayList<>();
-    for (Paper paper : papers.stream().filter(one -> !outcomes.settlementsOf(one).isEmpty()).toList()) {
+    for (Paper paper :
+        papers.stream().filter(one -> !outcomes.settlementsOf(one).isEmpty()).toList()) {
       Instruction outcome = requireNonNull(outcomes.lookUp(paper));
       long millis = outcome.finishedMillis();
       if (outcome.hash() != null) {
@@ -128,7 +129,10 @@ public final class Entitlements implements SimulatedMachine.Watcher {
   }
 
   private void add(
-      RebuildJudge.Settlement settlement, LedgerName ledger, Asset security, Map<AccountPath, Long> positions) {
+      RebuildJudge.Settlement settlement,
+      LedgerName ledger,
+      Asset security,
+      Map<AccountPath, Long> positions) {
     outcomes.post(
         settlement,
         null,

@@ -50,17 +50,28 @@ public record MarketClaimJudge(Cluster cluster, RebuildJudge outcomes) {
           && paper.request().order() instanceof Order.Settle order
           && order.kind() == Kind.TRADE
           && requireNonNull(order.securities()).asset().equals(action.security())) {
-        trades.computeIfAbsent(requireNonNull(settled.getFirst().hash()), _ -> new ArrayList<>()).add(paper);
+        trades
+            .computeIfAbsent(requireNonNull(settled.getFirst().hash()), _ -> new ArrayList<>())
+            .add(paper);
       }
     }
-    trades.values().forEach(sides -> judge(action, sides, sides.stream().map(side -> debtIn(listed.remove(side.reference()), side)).toList()));
+    trades
+        .values()
+        .forEach(sides ->
+            judge(
+                action,
+                sides,
+                sides.stream()
+                    .map(side -> debtIn(listed.remove(side.reference()), side))
+                    .toList()));
     if (!listed.isEmpty()) {
       throw Promise.PROCEEDS.broken("no settled trade is behind " + listed.values());
     }
   }
 
   private void list(LedgerName ledger, ActionTerms action, Map<Reference, MarketClaim> into) {
-    MarketClaim.Page page = cluster.books(ledger).marketClaims().page(action.id(), _ -> true, null, Integer.MAX_VALUE);
+    MarketClaim.Page page =
+        cluster.books(ledger).marketClaims().page(action.id(), _ -> true, null, Integer.MAX_VALUE);
     if (page == null || page.next() != null) {
       throw Promise.PROCEEDS.broken(ledger + " cannot list its claims on " + action.id());
     }
@@ -75,7 +86,10 @@ public record MarketClaimJudge(Cluster cluster, RebuildJudge outcomes) {
     if (claim == null) {
       return Debt.NONE;
     }
-    Set<AccountPath> accounts = requireNonNull(orderOf(side).securities()).allocations().stream().map(Allocation::account).collect(Collectors.toSet());
+    Set<AccountPath> accounts =
+        requireNonNull(orderOf(side).securities()).allocations().stream()
+            .map(Allocation::account)
+            .collect(Collectors.toSet());
     if (!claim.shares().stream().map(MarketClaim.Share::account).allMatch(accounts::contains)) {
       throw Promise.PROCEEDS.broken(claim + " is for other accounts than " + accounts);
     }
@@ -100,7 +114,8 @@ public record MarketClaimJudge(Cluster cluster, RebuildJudge outcomes) {
     }
     if (!isRight || told.size() > 1) {
       throw Promise.PROCEEDS.broken(
-          "on %s, these list %s, where the papers allow %s: %s".formatted(action, debts, possible, sides.stream().map(outcomes::lookUp).toList()));
+          "on %s, these list %s, where the papers allow %s: %s"
+              .formatted(action, debts, possible, sides.stream().map(outcomes::lookUp).toList()));
     }
   }
 
@@ -115,9 +130,15 @@ public record MarketClaimJudge(Cluster cluster, RebuildJudge outcomes) {
       early += isLate ? 0 : units;
     }
     Debt entitled = new Debt(late, amountOf(action, late), false);
-    int tradeDay = sides.stream().flatMap(side -> Stream.ofNullable(orderOf(side).byName())).mapToInt(ByName::tradeDay).max().orElse(0);
+    int tradeDay =
+        sides.stream()
+            .flatMap(side -> Stream.ofNullable(orderOf(side).byName()))
+            .mapToInt(ByName::tradeDay)
+            .max()
+            .orElse(0);
     if (action.exDay() != 0 && tradeDay != 0) {
-      return Set.of(tradeDay < action.exDay() ? entitled : new Debt(-early, -amountOf(action, early), false));
+      return Set.of(
+          tradeDay < action.exDay() ? entitled : new Debt(-early, -amountOf(action, early), false));
     } else if (late == 0 || early > 0 || orderOf(sides.getFirst()).date().isStated()) {
       return Set.of(entitled); // Every stated date is one that had opened by the record time.
     }

@@ -75,7 +75,9 @@ public final class PartsJudge {
     }
 
     public boolean refusesParts() {
-      return sides().stream().map(PartsJudge::orderOf).anyMatch(order -> order.remarks().partRule().isWhole() || Pooling.isGathered(order));
+      return sides().stream()
+          .map(PartsJudge::orderOf)
+          .anyMatch(order -> order.remarks().partRule().isWhole() || Pooling.isGathered(order));
     }
 
     @Override
@@ -96,7 +98,9 @@ public final class PartsJudge {
 
   private static long leastOf(Paper paper) {
     Leg least = orderOf(paper).remarks().partRule().least();
-    return least != null ? least.amount().units() : requireNonNull(orderOf(paper).securities()).units();
+    return least != null
+        ? least.amount().units()
+        : requireNonNull(orderOf(paper).securities()).units();
   }
 
   public @Nullable Instruction lookUp(Paper side) {

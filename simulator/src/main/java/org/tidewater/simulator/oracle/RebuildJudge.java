@@ -237,7 +237,10 @@ public final class RebuildJudge {
     Map<HashLock, Long> prices = pricesIn(papers);
     settlementsIn(papers)
         .forEach(one ->
-            post(one, prices.get(one.hash()), (pocket, units) -> balances.merge(pocket, units, Long::sum)));
+            post(
+                one,
+                prices.get(one.hash()),
+                (pocket, units) -> balances.merge(pocket, units, Long::sum)));
     return balances;
   }
 

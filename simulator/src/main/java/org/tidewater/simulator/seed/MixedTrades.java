@@ -51,8 +51,8 @@ import org.tidewater.simulator.Simulation;
 import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.Introductions;
 import org.tidewater.simulator.fault.FaultKind;
-import org.tidewater.simulator.oracle.PartsJudge.Trade;
 import org.tidewater.simulator.oracle.PartsJudge;
+import org.tidewater.simulator.oracle.PartsJudge.Trade;
 import org.tidewater.simulator.oracle.RebuildJudge.Paper;
 import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.Violation.Promise;
@@ -94,7 +94,12 @@ final class MixedTrades {
   private int reallocationsUnanswered;
   private boolean mayReallocate = true;
 
-  MixedTrades(Simulation simulation, PaperTrail trail, RandomDeals deals, SecondPeople secondPeople, Dice dice) {
+  MixedTrades(
+      Simulation simulation,
+      PaperTrail trail,
+      RandomDeals deals,
+      SecondPeople secondPeople,
+      Dice dice) {
     this.simulation = simulation;
     this.topology = simulation.cluster().topology();
     this.trail = trail;
@@ -122,8 +127,12 @@ final class MixedTrades {
     LedgerName cashRoot = topology.root(Tree.CASH);
     Map<LedgerName, List<AccountPath>> accounts = new TreeMap<>();
     for (LedgerName firm : topology.names(LedgerKind.INSTITUTION)) {
-      accounts.put(firm, IntStream.rangeClosed(1, count).mapToObj(n -> accountOf(firm, n)).toList());
-      trail.instruct(cashRoot, new Order.Issue(Simulation.mainAccount(cashRoot), new Leg(CASH, new Amount(PLENTY))), _ -> {});
+      accounts.put(
+          firm, IntStream.rangeClosed(1, count).mapToObj(n -> accountOf(firm, n)).toList());
+      trail.instruct(
+          cashRoot,
+          new Order.Issue(Simulation.mainAccount(cashRoot), new Leg(CASH, new Amount(PLENTY))),
+          _ -> {});
       deals.topUp(firm, Split.of(CASH, new Amount(PLENTY), Simulation.mainAccount(firm)));
       if (dice.percent(70)) {
         trail.operate(firm, new Command.SetPause(Subtree.WHOLE, PausePolicy.OFF, Revision.ANY));
@@ -147,7 +156,8 @@ final class MixedTrades {
   private void agree(int number) {
     List<LedgerName> firms = dice.shuffled(topology.names(LedgerKind.INSTITUTION));
     LedgerName seller = firms.getFirst();
-    LedgerName buyer = firms.stream().filter(one -> deals.haveCards(seller, one)).findFirst().orElseThrow();
+    LedgerName buyer =
+        firms.stream().filter(one -> deals.haveCards(seller, one)).findFirst().orElseThrow();
     int quantity = number * QUANTITY_BAND + dice.nextInt(QUANTITY_BAND);
     int amount = (int) dice.anyScale(100, 10_000) + (dice.percent(60) ? LARGE_CASH : 0);
     CommonId id = dice.percent(30) ? new CommonId(Introductions.MARKER + "mixed" + number) : null;
@@ -169,9 +179,11 @@ final class MixedTrades {
     fund(trade, accountOf(buyer, number));
   }
 
-  private Order.Settle orderOf(LedgerName firm, boolean sells, int number, int quantity, int amount) {
+  private Order.Settle orderOf(
+      LedgerName firm, boolean sells, int number, int quantity, int amount) {
     AccountPath account = accountOf(firm, number);
-    Leg least = new Leg(SHARES, new Amount(dice.between((int) PartRule.leastOf(quantity), quantity / 4)));
+    Leg least =
+        new Leg(SHARES, new Amount(dice.between((int) PartRule.leastOf(quantity), quantity / 4)));
     return new Order.Settle(
             sells ? Side.DELIVER : Side.RECEIVE,
             Split.of(SHARES, new Amount(quantity), account),
@@ -202,12 +214,16 @@ final class MixedTrades {
               shareOf(requireNonNull(order.cash()), place, size, other));
       messages.add(requestOf(firm, name + "-" + place, share.remarked(pooled), secret));
     }
-    return new Half(new Paper(firm, Pooling.gather(messages, asset -> asset, new Hasher())), messages);
+    return new Half(
+        new Paper(firm, Pooling.gather(messages, asset -> asset, new Hasher())), messages);
   }
 
   private static Split shareOf(Split whole, int place, int size, @Nullable AccountPath other) {
     long units = whole.units() * (place + 1) / size - whole.units() * place / size;
-    return Split.of(whole.asset(), new Amount(units), requireNonNullElse(other, whole.allocations().getFirst().account()));
+    return Split.of(
+        whole.asset(),
+        new Amount(units),
+        requireNonNullElse(other, whole.allocations().getFirst().account()));
   }
 
   private Command.Instruct requestOf(LedgerName firm, String name, Order order, Secret secret) {
@@ -228,7 +244,14 @@ final class MixedTrades {
     if (cents < trade.amount()) {
       Split expected = Split.of(CASH, new Amount(trade.amount()), payer);
       Order.Settle receipt =
-          new Order.Settle(Side.RECEIVE, null, expected, simulation.deadlineIn(LONG_MILLIS), Scope.NETWORK, 0, null);
+          new Order.Settle(
+              Side.RECEIVE,
+              null,
+              expected,
+              simulation.deadlineIn(LONG_MILLIS),
+              Scope.NETWORK,
+              0,
+              null);
       receipts.add(trail.instruct(trade.purchase.ledger(), receipt.deferred(0, true), _ -> {}));
     }
     if (trade.sides().stream().anyMatch(secondPeople::perhapsIgnore)) {
@@ -286,13 +309,19 @@ final class MixedTrades {
     if (dice.percent(25)) {
       trail.after(dice.anyScale(10, 8_000), () -> reallocate(side));
     } else if (dice.percent(30)) {
-      Consumer<Result> release = _ -> trail.after(dice.anyScale(100, 10_000), () -> hold(side, false, _ -> {}));
+      Consumer<Result> release =
+          _ -> trail.after(dice.anyScale(100, 10_000), () -> hold(side, false, _ -> {}));
       hold(side, true, release);
     }
   }
 
   private void hold(Paper side, boolean holds, Consumer<Result> then) {
-    Control hold = new Control.Hold(side.request().client(), side.reference(), holds, holds ? Revision.FIRST : Revision.FIRST.next());
+    Control hold =
+        new Control.Hold(
+            side.request().client(),
+            side.reference(),
+            holds,
+            holds ? Revision.FIRST : Revision.FIRST.next());
     trail.write(side.ledger(), hold, then);
   }
 
@@ -331,12 +360,18 @@ final class MixedTrades {
   void awaitTheFunded() {
     simulation.runUntil(
         "these funded trades have settled: " + funded,
-        () -> simulation.cluster().isWhole() && funded.stream().allMatch(one -> judge.delivered(one.sale) == one.quantity()));
+        () ->
+            simulation.cluster().isWhole()
+                && funded.stream().allMatch(one -> judge.delivered(one.sale) == one.quantity()));
   }
 
   void cancelWhatIsLeft() {
     Stream.concat(sides(), receipts.stream())
-        .forEach(side -> trail.write(side.ledger(), new Command.Cancel(side.request().client(), side.reference()), _ -> {}));
+        .forEach(side ->
+            trail.write(
+                side.ledger(),
+                new Command.Cancel(side.request().client(), side.reference()),
+                _ -> {}));
   }
 
   void judge() {
@@ -344,7 +379,8 @@ final class MixedTrades {
       judge.judgeOutcomes(trade, allowParts);
       long delivered = judge.delivered(trade.sale);
       if (delivered > 0 && unapproved.contains(trade)) {
-        throw Promise.CONTROL.broken("nobody approved " + trade + ", and it delivered " + delivered);
+        throw Promise.CONTROL.broken(
+            "nobody approved " + trade + ", and it delivered " + delivered);
       } else if (delivered > 0 && delivered < trade.quantity()) {
         simulation.faults().count(FaultKind.PARTLY_SETTLED);
       }

@@ -15,10 +15,10 @@ import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.simulator.layout.TopologyBuilder;
 import org.tidewater.simulator.oracle.PartsJudge.Trade;
 
-  /**
-   * An operator rules on lost cash as soon as anybody claims it, and asks both desks for the size
-   * of a first part that its cash does not show.
-   */
+/**
+ * An operator rules on lost cash as soon as anybody claims it, and asks both desks for the size of
+ * a first part that its cash does not show.
+ */
 record PartRulings(Cluster cluster, PaperTrail trail, List<Trade> trades) {
   void stateLostLegs() {
     LedgerName depository = new LedgerName(TopologyBuilder.DEPOSITORY);
@@ -49,5 +49,4 @@ record PartRulings(Cluster cluster, PaperTrail trail, List<Trade> trades) {
         .flatMap(firm -> cluster.books(firm).rebuild().suspense().legsUnder(hash).stream())
         .anyMatch(found -> found.leg().amount().units() < trade.amount());
   }
-
 }

@@ -147,7 +147,11 @@ final class Registrars {
                 replica ->
                     replica.submit(
                         List.of(Command.InEpoch.of(replica.inspect().loss().epoch(), request)),
-                        answer -> simulation.world().trace().note(() -> ledger + ": " + request + " gets " + answer))));
+                        answer ->
+                            simulation
+                                .world()
+                                .trace()
+                                .note(() -> ledger + ": " + request + " gets " + answer))));
   }
 
   private @Nullable ActionView viewAt(LedgerName ledger, ActionTerms terms) {
@@ -376,8 +380,8 @@ final class Registrars {
 
   List<ActionTerms> paid() {
     return actions.stream()
-            .filter(terms -> !regretted.contains(terms.id()) && viewAt(depository, terms) != null)
-            .toList();
+        .filter(terms -> !regretted.contains(terms.id()) && viewAt(depository, terms) != null)
+        .toList();
   }
 
   void beforeLoss() {
@@ -394,7 +398,8 @@ final class Registrars {
           && millis < terms.recordMillis()
           && !outcomes.isSettled(move)
           && !confirmed.contains(Map.entry(move.ledger(), terms.id()))) {
-        throw Promise.PROCEEDS.broken("%s lost %s, and paid %s unaided".formatted(move.ledger(), order, terms));
+        throw Promise.PROCEEDS.broken(
+            "%s lost %s, and paid %s unaided".formatted(move.ledger(), order, terms));
       }
     });
   }

@@ -89,12 +89,23 @@ final class SecondPeople {
         books
             .proposals()
             .waiting("", books.nowMillis())
-            .filter(one -> !(one.request() instanceof Command.Cancel(_, var its) && ignored.contains(its)))
+            .filter(one ->
+                !(one.request() instanceof Command.Cancel(_, var its) && ignored.contains(its)))
             .sorted(Comparator.comparing(one -> one.request() instanceof CorporateAction.Confirm))
-            .map(one -> Command.InEpoch.of(books.loss().epoch(), new Access.FromFile(SECOND, Rights.OPERATOR, new Approving.Decide(one.id(), true))))
+            .map(one ->
+                Command.InEpoch.of(
+                    books.loss().epoch(),
+                    new Access.FromFile(
+                        SECOND, Rights.OPERATOR, new Approving.Decide(one.id(), true))))
             .toList();
     if (!words.isEmpty()) {
-      leader.submit(words, answer -> simulation.world().trace().note(() -> leader.name() + " approves " + words + ": " + answer));
+      leader.submit(
+          words,
+          answer ->
+              simulation
+                  .world()
+                  .trace()
+                  .note(() -> leader.name() + " approves " + words + ": " + answer));
     }
   }
 }

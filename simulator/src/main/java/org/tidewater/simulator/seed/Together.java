@@ -1,6 +1,5 @@
 package org.tidewater.simulator.seed;
 
-
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -27,14 +26,15 @@ import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.oracle.DividendJudge;
 import org.tidewater.simulator.oracle.LostReadsJudge;
 import org.tidewater.simulator.oracle.MarketClaimJudge;
-import org.tidewater.simulator.oracle.RebuildJudge.Paper;
 import org.tidewater.simulator.oracle.RebuildJudge;
+import org.tidewater.simulator.oracle.RebuildJudge.Paper;
 import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.Draw;
 
 /**
  * The features that other stages keep apart, in one network: parts, pools, reallocations, a cut-off
- * and four eyes, across dividends. Ledgers upgrade, lose their books, do both, or meet other faults.
+ * and four eyes, across dividends. Ledgers upgrade, lose their books, do both, or meet other
+ * faults.
  */
 public final class Together {
   private static final int AFTER_PAYMENT_MILLIS = 4_000;
@@ -43,7 +43,8 @@ public final class Together {
 
   /** Today's code, which speaks only as the last release did. */
   private static final Rules EARLIER =
-      new Rules(Rules.UNSTAMPED.stamp(), new Dialect(1, Dialect.OF_THIS_RELEASE.highest() - 1, 1, 1));
+      new Rules(
+          Rules.UNSTAMPED.stamp(), new Dialect(1, Dialect.OF_THIS_RELEASE.highest() - 1, 1, 1));
 
   private final Dice dice;
   private final boolean losesBooks;
@@ -201,7 +202,10 @@ public final class Together {
   private void cutALinkOf(LedgerName victim) {
     LedgerName other = dice.pick(List.copyOf(cluster.layout().config(victim).neighbours()));
     List<LedgerName> ends = dice.shuffled(List.of(victim, other));
-    var _ = simulation.faults().cutOneWay(cluster.group(ends.getFirst()), cluster.group(ends.getLast()));
+    var _ =
+        simulation
+            .faults()
+            .cutOneWay(cluster.group(ends.getFirst()), cluster.group(ends.getLast()));
   }
 
   private void strike(Map<LedgerName, Supplier<Fault>> blows) {
