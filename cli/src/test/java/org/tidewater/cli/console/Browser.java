@@ -1,5 +1,6 @@
 package org.tidewater.cli.console;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
@@ -168,6 +169,23 @@ final class Browser implements AutoCloseable {
         .map(LogEntry::getMessage)
         .filter(message -> !message.matches(".*/v1/ledgers/.* - Failed to load resource.*"))
         .toList();
+  }
+
+  /** Narrower than a window can be made, too. */
+  void resize(int width, int height) {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
+  }
+
+  void restoreSize() {
+    driver.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+  }
+
+  /** By how many pixels a part's content is wider than the part. */
+  long overflow(String part) {
+    String script = "return arguments[0].scrollWidth - arguments[0].clientWidth";
+    return (Long) requireNonNull(driver.executeScript(script, find(part)));
   }
 
   /** Leaves a picture in {@code target/screenshots}. */

@@ -5,7 +5,7 @@
 import { instructionPath } from './api.js';
 import { byId, el, emptyRow, redraw } from './dom.js';
 import { drawFigure, POINTS } from './figure.js';
-import { badge, clockTime, duration, grouped } from './format.js';
+import { badge, clockTime, duration, grouped, ownPurpose } from './format.js';
 import { instructionLink } from './instructions.js';
 import { Panel } from './panel.js';
 
@@ -105,7 +105,7 @@ export class Activity {
     const wait = waitOf(state);
     return el('tr', {},
       el('td', {}, badge(state.status)),
-      el('td', { class: 'clipped' }, instructionLink(this.#session, state)),
+      el('td', { class: 'clipped' }, instructionLink(this.#session, state), ownPurpose(state) && el('div', { class: 'hint' }, ownPurpose(state))),
       el('td', { class: 'number' }, clockTime(state.finished_at)),
       el('td', { class: 'number' }, wait !== undefined && duration(wait)));
   }

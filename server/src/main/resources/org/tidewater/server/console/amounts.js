@@ -1,6 +1,7 @@
 // Reads the amounts that people type.
 
 import { ApiError } from './api.js';
+import { decimalsOf } from './format.js';
 
 /** Mixed case is left for the ledger to refuse: `GBp` is pence, a hundredth of `GBP`. */
 export const currencyCode = (typed) => (typed === typed?.toLowerCase() ? typed?.toUpperCase() : typed);
@@ -22,8 +23,3 @@ export function plain(field, typed, asset, decimals = decimalsOf(asset)) {
   }
   return text.replaceAll(',', '');
 }
-
-/** Browsers give the Iraqi dinar no decimals, where ISO 4217 and the ledger give it three. */
-const decimalsOf = (asset) => asset === 'IQD' ? 3 : /^[A-Z]{3}$/.test(asset)
-  ? new Intl.NumberFormat('en', { style: 'currency', currency: asset }).resolvedOptions().maximumFractionDigits
-  : 0;

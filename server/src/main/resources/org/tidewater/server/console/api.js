@@ -4,6 +4,8 @@ import { capitalised } from './format.js';
 
 const PATIENCE_MILLIS = 15_000;
 const FILE_PATIENCE_MILLIS = 600_000;
+/** The ledger advises sending it again, which would ask anew for a rule or a card that was rejected. */
+const PASSED_ON = 'this was passed to a second person, and is carried out if one approves it within a day. It is listed under “Waiting for a second person” until then.';
 
 /**
  * Whether a write that failed so may have acted, or may yet. A browser sends a request again by itself if its
@@ -13,7 +15,8 @@ export const leavesDoubt = (code) => ['unknown_outcome', 'unreachable', 'unavail
 
 export class ApiError extends Error {
   /** `problems` lists a malformed file's errors by row. */
-  constructor({ code, field, message }, problems = [], status = 0) {
+  constructor({ code, field, message: given }, problems = [], status = 0) {
+    const message = code === 'awaiting_approval' ? PASSED_ON : given;
     super(field && field !== 'Authorization' ? `${field}: ${message}` : capitalised(message));
     Object.assign(this, { code, field, reason: message, problems, status });
   }

@@ -1,6 +1,6 @@
 // What waits for a second person. It is shown only while there is some.
 
-import { byId, el, quoted, redraw, say } from './dom.js';
+import { byId, dismissable, el, quoted, redraw, say } from './dom.js';
 import { Pager } from './pager.js';
 import { Panel } from './panel.js';
 
@@ -11,17 +11,22 @@ export function watchApprovals(session) {
   const pager = new Pager();
   // Decisions whose answers were lost, by id.
   const inDoubt = new Map();
+  const tell = (message) => dismissable(verdict, message, () => {
+    say(verdict, null);
+    panel.refresh();
+  });
   const send = (approval, verb, approve, isRepeat) => {
     const { id, text } = approval;
     inDoubt.delete(id);
     return session.ledger.post('approvals', {}, { id, approve }).then(
       () => {
-        say(verdict, isRepeat ? `${verb} has taken effect. (${text})` : null);
+        if (isRepeat) tell(`${verb} has taken effect. (${text})`);
+        else say(verdict, null);
         session.changed();
       },
       (error) => {
         if (error.inDoubt) inDoubt.set(id, () => send(approval, verb, approve, true));
-        say(verdict, `${error.message} (${text})`);
+        tell(`${error.message} (${text})`);
         if (!isRepeat) session.changed();
       });
   };

@@ -2,7 +2,7 @@
 
 import { instructionPath } from './api.js';
 import { isInSight } from './dom.js';
-import { UNSETTLED } from './format.js';
+import { inWords, UNSETTLED } from './format.js';
 import { Notice } from './notice.js';
 
 const PAUSE_MILLIS = 2_000;
@@ -146,7 +146,7 @@ function judge({ control, seen, error, inDoubt, wasInDoubt, cameTooLate }, state
     return { ended: true, done: true, text: wasInDoubt || inDoubt ? `${name} has taken effect.` : undefined };
   }
   if (isDecided(state)) {
-    const outcome = state.finished_at ? `the instruction is ${state.status.replace('_', ' ')}` : 'the trade is decided, and will settle';
+    const outcome = state.finished_at ? `the instruction is ${inWords(state.status)}` : 'the trade is decided, and will settle';
     return { ended: true, text: `${name} ${lateness(control, cameTooLate, state)}: ${outcome}.` };
   }
   if (isAfter && control.taken?.(state)) {

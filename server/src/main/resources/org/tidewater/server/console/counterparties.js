@@ -45,7 +45,7 @@ async function add(ledger, input) {
   if (input.files.length === 0) throw new ApiError({ field: 'cards', message: 'choose one or more' });
   const files = [...input.files];
   const { results } = await ledger.post('counterparties/batch', await ledger.newTry(), { items: await Promise.all(files.map(read)) });
-  const refusals = results.flatMap(({ error }, i) => (error ? [`${files[i].name}: ${error.message}`] : []));
+  const refusals = results.flatMap(({ error }, i) => (error ? [`${files[i].name}: ${new ApiError(error).reason}`] : []));
   if (refusals.length) throw new ApiError({ field: 'cards', message: refusals.join('; ') });
   input.value = '';
 }

@@ -42,6 +42,12 @@ export function say(place, message) {
   place.hidden = !message;
 }
 
+/** Shows a message, with a button that calls `dismiss`. */
+export function dismissable(place, message, dismiss) {
+  redraw(place, message, ' ', link('dismiss', dismiss, 'Dismiss'));
+  place.hidden = false;
+}
+
 /** Runs `action` with the form's values, and shows its error at the field. Meanwhile the form is locked, so a result is of what it shows. */
 export function onSubmit(form, action) {
   form.addEventListener('submit', async (event) => {
@@ -57,12 +63,24 @@ export function onSubmit(form, action) {
     showResult(form);
     const input = form.elements.namedItem(error.field?.replace(/_allocations.*/, '_account') ?? '');
     const label = labelOf(input);
-    say(form.querySelector('.problem'), label ? `${label}: ${error.reason}` : error.message);
+    say(form.querySelector('.problem'), label ? [label, accountAt(error.field, input), error.reason].filter(Boolean).join(': ') : error.message);
     if (label) {
       input.ariaInvalid = 'true';
       input.focus();
     }
+    revealProblems(form);
   });
+}
+
+/** The ledger names an account of a block only by its place. */
+function accountAt(field, input) {
+  const [, place] = field.match(/_allocations\[(\d+)]/) ?? [];
+  return place && input.value.trim().split(/\s+/)[place]?.split('=')[0];
+}
+
+/** They are at the foot of a form, which may be taller than the window. */
+export function revealProblems(form) {
+  for (const problem of [...form.querySelectorAll('.problem:not([hidden])')].reverse()) problem.scrollIntoView({ block: 'nearest' });
 }
 
 /** A form may have several actions, and Enter would press the first. A field belongs to the button after it. */

@@ -1,5 +1,6 @@
-// A search for a reference, its start, or a common id. A reference is unique only to its client, so there may be several to choose from.
+// A search for a reference, its start, a common id, or the id of a dividend or a coupon. A reference is unique only to its client, so there may be several to choose from.
 
+import { kindOf } from './action-rows.js';
 import { ApiError, instructionPath } from './api.js';
 import { el, link, quoted, redraw } from './dom.js';
 import { actionTable, badge, clockTime, day, grouped } from './format.js';
@@ -38,6 +39,8 @@ export class FindView {
     // A move is in the books only once it is carried out. Until then, or if it never is, only the record of actions has it.
     const reference = this.#typed.trim();
     this.#actions ??= reference && (await this.#session.ledger.get('actions', { subject: reference, from: day(Date.now() - RECENT_MILLIS) })).actions;
+    const action = reference && await this.#actionOf(reference);
+    if (action) return { reference, action };
     if (this.#actions.length) return { reference, senders: [] };
     this.#near ??= reference ? await nearMatches(this.#session.ledger, reference) : { found: [] };
     if (this.#near.found.length) return { reference, near: this.#near };
@@ -48,8 +51,19 @@ export class FindView {
     });
   }
 
-  draw({ reference, senders, near }) {
+  #actionOf(id) {
+    return this.#session.ledger.get('corporate-actions', { id, consistency: 'as_it_stands' }).then(
+      ({ actions }) => actions[0],
+      (error) => (['unknown_action', 'invalid_value'].includes(error.code) ? undefined : Promise.reject(error)));
+  }
+
+  draw({ reference, senders, near, action }) {
     const title = el('div', { class: 'title' }, el('h2', {}, quoted(reference)));
+    if (action) {
+      return redraw(this.#choices, title, el('p', { class: 'waiting pending' }, kindOf(action.terms)),
+        el('div', { class: 'actions' }, link('holders', () => this.#session.showAction(action.terms.id), 'Show its holders')),
+        actionTable(this.#actions, action.terms.currency));
+    }
     if (near) {
       const note = `References and common ids that start so, as at ${clockTime(this.#searchedAt)}.${near.isPartial ? ' There may be more.' : ''}`;
       return redraw(this.#choices, title, el('p', { class: 'waiting pending' }, note),

@@ -15,7 +15,14 @@ export const capitalised = (text) => text.charAt(0).toUpperCase() + text.slice(1
 /** A pause is one way of being pending. */
 export const shownStatus = ({ status, waiting }) => (waiting?.paused_until ? 'paused' : status);
 
-export const badge = (status) => el('span', { class: `badge ${status}` }, capitalised(status.replace('_', ' ')));
+/** A name of the API's, such as `partly_settled`. */
+export const inWords = (name) => name.replaceAll('_', ' ');
+
+export const badge = (status) => el('span', { class: `badge ${status}` }, capitalised(inWords(status)));
+
+/** What a ledger has instructed by itself, to collect a dividend or a coupon. Nobody can change it. */
+export const ownPurpose = ({ client, instruction }) => client === 'corporate-actions' &&
+  (instruction?.isin ? 'The ledger’s own sale of vouchers' : 'The ledger’s own payment of proceeds');
 
 export const day = (millis) => new Date(millis).toISOString().slice(0, 10);
 
@@ -66,5 +73,22 @@ export function actionOf({ side, isin, currency }) {
 
 const accountOf = (account, allocations) => account ?? (allocations && `block of ${allocations.length}`);
 
-export const actionTable = (actions) => el('table', { class: 'differences' }, el('tbody', {}, actions.map(({ time, actor, action, detail }) =>
-  el('tr', {}, [clockTime(time), actor, `${action.replace('_', ' ')} ${detail}`].map((text) => el('td', {}, text))))));
+/** The record gives a payment's total in minor units, and the step that was asked for by its name. */
+function detailOf(detail, currency) {
+  const spelt = (_, units) => {
+    const decimals = decimalsOf(currency);
+    const digits = units.padStart(decimals + 1, '0');
+    return `${grouped(decimals ? `${digits.slice(0, -decimals)}.${digits.slice(-decimals)}` : digits)} ${currency}`;
+  };
+  const worded = detail.replace(/^[a-z]+(_[a-z]+)+\b/, inWords);
+  return currency ? worded.replace(/(\d+) minor units$/, spelt) : worded;
+}
+
+/** Browsers give the Iraqi dinar no decimals, where ISO 4217 and the ledger give it three. */
+export const decimalsOf = (asset) => asset === 'IQD' ? 3 : /^[A-Z]{3}$/.test(asset)
+  ? new Intl.NumberFormat('en', { style: 'currency', currency: asset }).resolvedOptions().maximumFractionDigits
+  : 0;
+
+/** `currency` is that of the dividend or coupon that they concern, if they concern one. */
+export const actionTable = (actions, currency) => el('table', { class: 'differences' }, el('tbody', {}, actions.map(({ time, actor, action, detail }) =>
+  el('tr', {}, [clockTime(time), actor, `${inWords(action)} ${detailOf(detail, currency)}`].map((text) => el('td', {}, text))))));

@@ -29,5 +29,5 @@ export const freshness = ({ consistency }) => consistency === 'fresh'
   ? el('span', { class: 'hint fresh' }, 'Fresh')
   : doubt({ consistency });
 
-export const doubt = ({ consistency }) => consistency === 'as_it_stands' &&
-  el('span', { class: 'badge short' }, 'As they stand: settlements may be missing');
+export const doubt = ({ consistency }, risk = 'settlements may be missing') => consistency === 'as_it_stands' &&
+  el('span', { class: 'badge short' }, `As they stand: ${risk}`);

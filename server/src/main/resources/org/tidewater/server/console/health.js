@@ -49,6 +49,8 @@ function warnings({ alarms, stalled_links: stalled, work, keeper }, { draining, 
     draining && 'This ledger is draining, and takes no new work.',
     keeper.state !== 'covered' && `This ledger is not covered by a keeper${keeper.reason ? `: ${keeper.reason}` : ''}.`,
     raised.length > 0 && `Alarms: ${raised.join(', ').replaceAll('_', ' ')}.`,
+    alarms.paying_agent_short > 0 &&
+      'Holders of a dividend or a coupon found too little cash in paying-agent. The depository’s console shows the action, and what they still lack.',
     lost.length > 0 && `Out of this replica’s reach: ${listed(lost)}.`,
     suspended.length > 0 && `Suspended: ${listed(suspended)}.`,
     stalled.length > 0 && `Trades through ${listed(stalled)} are held up, because our messages are not being taken.`,

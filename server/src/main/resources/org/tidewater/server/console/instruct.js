@@ -2,9 +2,9 @@
 
 import { currencyCode, plain } from './amounts.js';
 import { ApiError, beforeSending, instructionPath } from './api.js';
-import { byId, clearProblem, el, onSubmit, quoted, redraw, say } from './dom.js';
+import { byId, clearProblem, el, onSubmit, quoted, redraw, revealProblems, say } from './dom.js';
 import { Doubts } from './doubts.js';
-import { actionOf, day, UNSETTLED } from './format.js';
+import { actionOf, day, inWords, UNSETTLED } from './format.js';
 import { Notice } from './notice.js';
 
 const ACTIONS = {
@@ -36,9 +36,11 @@ export function offerInstructForm(session) {
   };
   startAfresh();
   for (const name of ['action', 'by_name']) form.elements[name].addEventListener('change', () => fitTo(form));
+  form.elements.securities_account.addEventListener('input', () => fitTo(form));
   const open = () => {
     clearProblem(form);
     dialog.showModal();
+    revealProblems(form);
     suggestNames(session.ledger);
   };
   byId('new-instruction').addEventListener('click', () => {
@@ -82,7 +84,7 @@ export function offerInstructForm(session) {
     if (needsDate && !(resent && days.has(reference))) days.set(reference, businessDay(await beforeSending(session.ledger.get('calendar')), ACTIONS[typed.action]));
     const dated = needsDate ? { ...typed, settlement_date: days.get(reference) } : typed;
     const terms = request(dated, await beforeSending(listedDecimals(session.ledger, typed)));
-    if (typed.amendment) return amending && amend(amending, dated, terms);
+    if (typed.amendment) return amending && meansToKeepCash(amending.shown, typed) && amend(amending, dated, terms);
     // A browser sends a request again by itself if its connection is reset, so a repeat may be of this very press.
     const ours = resent || reference === drawn || await isUnused(session.ledger, reference);
     const { created, status } = await doubts.during(reference, async () => session.ledger.post('instructions', await session.ledger.newTry(), terms))
@@ -93,7 +95,7 @@ export function offerInstructForm(session) {
     session.showInstruction(session.me.client, reference);
     session.changed();
     if (!isNew) {
-      throw new ApiError({ field: 'reference', message: `this was sent before, and is ${status}. Nothing new was instructed; for that, give a new reference.` });
+      throw new ApiError({ field: 'reference', message: `this was sent before, and is ${inWords(status)}. Nothing new was instructed; for that, give a new reference.` });
     }
     startAfresh();
   });
@@ -162,10 +164,24 @@ function fitTo(form) {
     fields.hidden = fields.disabled = !isShown;
   }
   form.elements.counterparty.required = name;
-  form.elements.cash_account.required = !action.securities;
-  form.elements.cash_account.placeholder = action.securities ? 'The securities account, if left empty' : '';
+  fitCashAccount(form, action.securities);
   const deadline = shown.ticket ? 'the ticket’s' : 'that day’s cut-off';
   say(byId('deadline-hint'), `Left empty, the date is the business day and the deadline is ${deadline}.`);
+}
+
+/** It follows the securities account only if there is just one. */
+export function fitCashAccount({ elements: { securities_account: securities, cash_account: cash } }, hasSecurities) {
+  const isBlock = hasSecurities && securities.value.includes('=');
+  cash.required = !hasSecurities || isBlock;
+  cash.placeholder = isBlock ? 'One account, or each one’s cash: fund/a=1500 fund/b=1000' : hasSecurities ? 'The securities account, if left empty' : '';
+}
+
+/** Asks, if an account that has lost its share of the securities would keep one of the cash. Both are as a form spells them. */
+export function meansToKeepCash(before, typed) {
+  const names = (text) => new Set(text?.match(/(?<=^|\s)[^\s=]+/g));
+  const hadBoth = names(before.securities_account).intersection(names(before.cash_account));
+  const left = [...hadBoth.intersection(names(typed.cash_account)).difference(names(typed.securities_account))];
+  return left.length === 0 || confirm(`${left.join(', ')} would have none of the securities, but would still pay or get cash. Send it so?`);
 }
 
 /** They matter only to a quantity with a mark that could part either thousands or decimals. */

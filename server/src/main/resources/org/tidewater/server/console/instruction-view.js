@@ -4,7 +4,7 @@ import { Amendment } from './amendment.js';
 import { instructionPath } from './api.js';
 import { CANCEL, Controls, HOLD, isDecided, priorityOf, RELEASE } from './controls.js';
 import { download, el, link, quoted, redraw, say } from './dom.js';
-import { actionTable, badge, capitalised, clockTime, day, grouped, isZero, leg, shownStatus, summary } from './format.js';
+import { actionTable, badge, capitalised, clockTime, day, duration, grouped, inWords, isZero, leg, ownPurpose, shownStatus, summary } from './format.js';
 import { doubt, freshIfPossible } from './freshness.js';
 import { timeline } from './timeline.js';
 
@@ -27,6 +27,7 @@ export class InstructionView {
   #history = el('div', {});
   #state;
   #controls;
+  #rejection;
   #prioritiesOnTheirWay = 0;
   #holdRests = false;
   #priorityRevision = 0;
@@ -41,14 +42,27 @@ export class InstructionView {
     this.#controls = Controls.of(session, client, reference, this.#terms);
   }
 
-  load = freshIfPossible((consistency) =>
-    this.#session.ledger.get(instructionPath(this.#reference), { client: this.#client, consistency }));
+  load = freshIfPossible(async (consistency) => {
+    const state = await this.#session.ledger.get(instructionPath(this.#reference), { client: this.#client, consistency });
+    // A rejection ends it as a cancel does, so only the record of actions tells them apart.
+    if (state.status === 'cancelled' && this.#rejection === undefined) this.#findRejection(state);
+    return state;
+  });
+
+  #findRejection(state) {
+    this.#rejection = null;
+    this.#readHistory(state).then((actions) => {
+      this.#rejection = actions.findLast(({ action }) => action === 'reject') ?? null;
+      if (this.#rejection) this.draw(this.#state);
+    }, (error) => (this.#rejection = error.code === 'period_not_kept' ? null : undefined));
+  }
 
   draw(state) {
     this.#state = state;
     this.#notePriority(state);
     redraw(this.#heading, el('div', { class: 'title' }, el('h2', {}, quoted(state.reference)), badge(shownStatus(state)), state.matching && badge(state.matching)),
-      !state.finished_at && el('div', { class: 'actions' }, doubt(state)), waiting(state));
+      !state.finished_at && el('div', { class: 'actions' }, doubt(state)), waiting(state),
+      this.#rejection && el('p', { class: 'waiting expired' }, `It needed a second person, and was rejected by ${this.#rejection.actor}.`));
     redraw(this.#terms, terms(state), state.near_miss && differences(state.near_miss));
     this.#drawActions();
     say(this.#verdict, this.#controls.report(state));
@@ -58,18 +72,19 @@ export class InstructionView {
   }
 
   #drawActions() {
-    redraw(this.#actions, this.#session.mayTrade && !isDecided(this.#state) && this.#buttons(this.#state));
+    redraw(this.#actions, this.#session.mayTrade && !isDecided(this.#state) && !ownPurpose(this.#state) && this.#buttons(this.#state));
     // What a user has chosen is no attribute, so `redraw` does not see it.
     const menu = this.#actions.querySelector('select');
     if (menu && this.#prioritiesOnTheirWay === 0) menu.value = this.#state.priority ?? 0;
   }
 
-  /** It is read from the disk, so only when it is asked for. */
+  /** It is read from the disk, so not at each refresh. */
+  async #readHistory({ client, reference, timeline: steps, finished_at: finishedAt }) {
+    return (await this.#session.ledger.get('actions', { client, subject: reference, from: day(steps?.instructed_at ?? finishedAt) })).actions;
+  }
+
   #showHistory() {
-    const { client, reference, timeline: steps, finished_at: finishedAt } = this.#state;
-    this.#session.ledger.get('actions', { client, subject: reference, from: day(steps?.instructed_at ?? finishedAt) }).then(
-      ({ actions }) => redraw(this.#history, actionTable(actions)),
-      (error) => say(this.#problem, error.message));
+    this.#readHistory(this.#state).then((actions) => redraw(this.#history, actionTable(actions)), (error) => say(this.#problem, error.message));
   }
 
   /** One that has settled in part has both. */
@@ -88,7 +103,7 @@ export class InstructionView {
     return link(kind, save, `Download the ${kind} (${name})`);
   }
 
-  #buttons({ held, hold_revision: revision, priority, cancel_requested: cancelling, matching, client, waiting }) {
+  #buttons({ held, hold_revision: revision, priority, cancel_requested: cancelling, matching, client, waiting, parts }) {
     const amend = () => {
       const seen = this.#state;
       const amendment = new Amendment(this.#session.ledger, seen, () => this.#act(RELEASE, seen.hold_revision));
@@ -103,7 +118,7 @@ export class InstructionView {
       el('label', {}, 'Priority', el('select', { 'data-key': 'priority', change },
         PRIORITIES.map((level) => el('option', { selected: level === (priority ?? 0) }, String(level))))),
       matching === 'unmatched' && client === this.#session.me.client && el('button', { 'data-key': 'amend', click: amend }, 'Amend'),
-      client === this.#session.me.client && waiting?.cause !== 'pool' &&
+      client === this.#session.me.client && waiting?.cause !== 'pool' && !parts &&
         el('button', { 'data-key': 'reallocate', click: () => this.#session.reallocate(this.#state) }, 'Change accounts'),
       el('button', { class: 'danger', 'data-key': 'cancel', disabled: cancelling, click: cancel }, cancelling ? 'Cancel requested' : 'Cancel'),
     ];
@@ -159,8 +174,11 @@ export class InstructionView {
   }
 }
 
-function waiting({ status, waiting: wait }) {
-  return wait && el('p', { class: `waiting ${status}` }, wait.text);
+function waiting({ status, waiting: wait, business_day: next }) {
+  const opensIn = wait?.cause === 'settlement_date' && next && Date.parse(next.opens_at) - Date.now();
+  // The time that is left runs to its expiry, and not to that day.
+  const text = opensIn > 0 ? `Its day opens in ${duration(opensIn)}. ${wait.text.replace(' left.', ' left until it expires.')}` : wait?.text;
+  return wait && el('p', { class: `waiting ${status}` }, text);
 }
 
 function terms(state) {
@@ -181,12 +199,12 @@ function terms(state) {
     ['Least part', given.least_part && grouped(given.least_part)],
     ['Parts', given.whole ? 'Never' : parts && `Of ${grouped(parts.part_quantity)} each, with ${parts.settled.length} settled`],
     ['Has settled', parts && inParts(parts.settled_quantity, parts.settled_amount)],
-    [capitalised(parts?.rest ?? 'remains'), parts && !isZero(parts.remaining_quantity) && inParts(parts.remaining_quantity, parts.remaining_amount)],
+    [capitalised(parts?.rest ?? (state.finished_at ? inWords(state.status) : 'remains')), parts && !isZero(parts.remaining_quantity) && inParts(parts.remaining_quantity, parts.remaining_amount)],
     ['Market claims', state.claim_due && el('ul', { class: 'allocations', tabindex: 0 }, state.claim_due.map((claim) =>
       el('li', {}, `${claim.corporate_action}: ${claim.account} ${claim.owes ? 'owes' : 'is owed'}${claim.in_doubt ? ', in doubt' : ''}`, el('span', {}, `${grouped(claim.amount)} ${claim.currency}`))))],
     ['Settles from', state.settles_from],
     ['Business day', state.business_day && `${state.business_day.date}, until ${clockTime(state.business_day.cut_off_at)} UTC`],
-    ['Sent by', state.client],
+    ['Sent by', ownPurpose(state) || state.client],
   ];
   return el('dl', {}, rows.filter(([, value]) => value).map(([name, value]) => [el('dt', {}, name), el('dd', {}, value)]));
 }
@@ -194,7 +212,7 @@ function terms(state) {
 const differences = (nearest) => el('table', { class: 'differences' },
   el('thead', {}, el('tr', {}, ['Differs', 'Ours', 'Theirs'].map((title) => el('th', {}, title)))),
   el('tbody', {}, nearest.differences.map(({ field, ours, theirs }) =>
-    el('tr', {}, [field.replace('_', ' '), ours ?? 'none', theirs ?? (field === 'common_id' ? 'another' : 'none')].map((text) => el('td', {}, quoted(text)))))));
+    el('tr', {}, [inWords(field), ours ?? 'none', theirs ?? (field === 'common_id' ? 'another' : 'none')].map((text) => el('td', {}, quoted(text)))))));
 
 const allocations = (shares) => shares && el('ul', { class: 'allocations', tabindex: 0 },
   shares.map(({ account, amount }) => el('li', {}, account, el('span', {}, grouped(amount)))));

@@ -2,14 +2,15 @@
 
 import { byId, el, emptyRow, link, quoted, redraw } from './dom.js';
 import { drawFigure } from './figure.js';
-import { badge, capitalised, clockTime, duration, grouped, leg, shownStatus, summary } from './format.js';
+import { badge, capitalised, clockTime, duration, grouped, inWords, leg, ownPurpose, shownStatus, summary } from './format.js';
 import { doubt, freshIfPossible } from './freshness.js';
 import { Pager } from './pager.js';
 import { Panel } from './panel.js';
 
 const PAGE_SIZE = 50;
+const LATE = 'late among dividends and coupons';
 /** `carried` is no status. It counts the scheduled ones that have missed a cut-off. */
-const EXCEPTIONS = ['overdue', 'short', 'held', 'carried'];
+const EXCEPTIONS = ['overdue', 'short', 'held', 'carried', LATE];
 const ON_COURSE = ['pending', 'locked', 'scheduled'];
 const CAUSES = {
   own_securities: 'Our securities',
@@ -23,7 +24,8 @@ const CAUSES = {
   network: 'The network',
 };
 
-function awaited({ cause, leg_to_come: legToCome, paused_until: pausedUntil, shortfall, rejected }) {
+function awaited({ cause, leg_to_come: legToCome, paused_until: pausedUntil, shortfall, rejected }, day) {
+  if (cause === 'settlement_date' && day && Date.parse(day.opens_at) > Date.now()) return `Its day, which opens in ${duration(Date.parse(day.opens_at) - Date.now())}`;
   if (rejected) return 'Their cancel; it was rejected';
   if (shortfall) return `${CAUSES[cause]}, in ${shortfall.account}`;
   if (pausedUntil) return `Its pause, until ${clockTime(pausedUntil)}`;
@@ -34,7 +36,7 @@ const fail = (day) => day?.failed_on && el('div', { class: 'hint' }, `Failed on 
 
 const inParts = (parts) => parts && el('div', { class: 'hint' }, `${grouped(parts.settled_quantity)} settled, ${grouped(parts.remaining_quantity)} remaining`);
 
-const disputed = ({ differences }) => `Agreement on ${differences.map(({ field }) => field.replace('_', ' ')).join(', ')}`;
+const disputed = ({ differences }) => `Agreement on ${differences.map(({ field }) => inWords(field)).join(', ')}`;
 
 export class Instructions {
   #session;
@@ -61,7 +63,7 @@ export class Instructions {
   }
 
   #draw({ instructions, counts, carried = 0, next, consistency }) {
-    const figures = { ...counts, carried, scheduled: counts.scheduled - carried };
+    const figures = { ...counts, carried, scheduled: counts.scheduled - carried, [LATE]: this.#account ? 0 : this.#session.latePayments };
     redraw(byId('instructions-doubt'), doubt({ consistency }));
     this.#drawCount('exceptions', 'Exceptions', EXCEPTIONS, figures, consistency);
     this.#drawCount('open', 'On course', ON_COURSE, figures, consistency);
@@ -105,11 +107,11 @@ export class Instructions {
     return el('tr', {},
       el('td', {}, badge(shownStatus(state)), state.matching && [' ', badge(state.matching)], request(state), fail(state.business_day), inParts(state.parts)),
       el('td', { class: 'clipped' }, instructionLink(this.#session, state)),
-      el('td', {}, action),
+      el('td', {}, action, ownPurpose(state) && el('div', { class: 'hint' }, ownPurpose(state))),
       el('td', { class: 'number' }, leg(securities)),
       el('td', { class: 'number' }, leg(cash)),
       el('td', { class: 'clipped', title: account }, account),
-      el('td', { title: state.waiting.text }, state.near_miss ? disputed(state.near_miss) : awaited(state.waiting)),
+      el('td', { title: state.waiting.text }, state.near_miss ? disputed(state.near_miss) : awaited(state.waiting, state.business_day)),
       el('td', { class: 'number' }, duration(state.waiting.millis_left)));
   }
 }

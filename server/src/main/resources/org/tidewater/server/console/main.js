@@ -63,10 +63,12 @@ function openDesk(ledger, me) {
     me,
     mayTrade: me.role === 'trader' || me.role === 'operator',
     hasChildren: false,
+    latePayments: 0,
     // Each part calls it again at its next refresh.
     end: () => hasResultToShow() || location.replace(`${home}&ended`),
     showInstruction: (client, reference) => detail.showInstruction(client, reference),
     showAccount: (account) => detail.showAccount(account),
+    showAction: (id) => corporateActions.show(id),
     listInstructionsOf: (account) => instructions.narrowTo(account),
     changed: () => [instructions, approvals, suspense, allegements, corporateActions, accounts, detail].forEach((part) => part?.refresh()),
   };

@@ -1,6 +1,6 @@
 // News of one instruction, for a user who is looking at something else. It stays on the screen until it is dismissed.
 
-import { byId, el, link, quoted, redraw } from './dom.js';
+import { byId, dismissable, el, link, quoted } from './dom.js';
 import { clockTime } from './format.js';
 
 export class Notice {
@@ -18,7 +18,7 @@ export class Notice {
   /** With no text, takes it down. */
   show(text) {
     if (!text) return this.#line.remove();
-    redraw(this.#line, this.#subject(), ` at ${clockTime(Date.now())}: ${text} `, link('dismiss', () => this.#line.remove(), 'Dismiss'));
+    dismissable(this.#line, [this.#subject(), ` at ${clockTime(Date.now())}: ${text}`], () => this.#line.remove());
     if (!this.isShown) byId('notices').append(this.#line);
   }
 }

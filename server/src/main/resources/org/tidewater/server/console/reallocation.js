@@ -2,7 +2,7 @@
 
 import { ApiError, beforeSending } from './api.js';
 import { byId, clearProblem, onSubmit, quoted, say } from './dom.js';
-import { accountFields, accounts, listedDecimals } from './instruct.js';
+import { accountFields, accounts, fitCashAccount, listedDecimals, meansToKeepCash } from './instruct.js';
 
 const NO_ACCOUNTS = { securities_account: undefined, securities_allocations: undefined, cash_account: undefined, cash_allocations: undefined };
 
@@ -15,9 +15,12 @@ export function offerReallocationForm(session) {
   const dialog = byId('reallocate');
   const form = dialog.querySelector('form');
   let seen;
+  const fit = () => seen.currency && fitCashAccount(form, Boolean(seen.isin));
+  form.elements.securities_account.addEventListener('input', fit);
   // The number stays while the form is open, so sending it again after a time-out changes nothing twice.
   onSubmit(form, async (typed) => {
     const { isin, currency, reference } = seen;
+    if (!meansToKeepCash(accountFields(seen), typed)) return;
     const decimals = await beforeSending(listedDecimals(session.ledger, { isin, securities_account: typed.securities_account }));
     const text = (name) => typed[name]?.trim() || undefined;
     await session.ledger.post('instructions', await session.ledger.newTry(), {
@@ -39,8 +42,9 @@ export function offerReallocationForm(session) {
         const input = form.elements[name];
         input.value = value ?? '';
         input.parentElement.hidden = !(name === 'cash_account' ? seen.currency : seen.isin);
-        input.required = name === 'cash_account' ? !seen.isin : Boolean(seen.isin);
+        input.required = !input.parentElement.hidden;
       }
+      fit();
       form.elements.reallocation.value = (seen.reallocation ?? 0) + 1;
       clearProblem(form);
     }
