@@ -15,6 +15,7 @@ import org.tidewater.files.Problem;
 import org.tidewater.files.instruct.ApiRules;
 import org.tidewater.files.instruct.FileAnswers;
 import org.tidewater.files.instruct.InstructionRow;
+import org.tidewater.files.instruct.RowVerdict;
 import org.tidewater.files.iso.Sese024;
 import org.tidewater.files.iso.Writer;
 import org.tidewater.ledger.LedgerReader;
@@ -95,6 +96,15 @@ public record FileRows(Screening screening, OptionalLong firstCopyMillis) {
         commands,
         firstCopyMillis,
         this::refuseALateCopy);
+  }
+
+  /** No sese.024 may stand for this error, since its instruction may well have settled. */
+  public static void failIfForOtherBooks(FileAnswers answers) {
+    for (RowVerdict verdict : answers.all()) {
+      if (verdict instanceof RowVerdict.Refused row && row.error().code() == ErrorCode.BOOKS_LOST) {
+        throw new ApiException(row.error());
+      }
+    }
   }
 
   /** The step that answers a malformed file with a sese.024 for each of its instructions. */
