@@ -7,6 +7,8 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,13 +17,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
+import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Control;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reallocation;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.command.Until;
@@ -64,6 +69,36 @@ class AmendmentsTest extends NamedDesks {
     assertThat(sale.now().standing().priority()).isEqualTo(priority);
     next.priorityRevision = Revision.ANY;
     assertThat(next.amend(sale, 1)).as("a copy").isInstanceOf(Result.Accepted.class);
+  }
+
+  @Test
+  void oneThatNamesAnEarlierReallocationIsRefused() {
+    AccountPath other = new AccountPath("fund/other");
+    net.apply("alpha", new Command.Open(other));
+    Handle sale = sale().shares(11).send();
+    Order.Settle first = (Order.Settle) sale.first.order();
+    Split cash = Split.of(TestNetwork.EURO, first.cash().leg().amount(), other);
+    Order.Settle amendment = sale().with(draft -> draft.amendment = 1).order();
+    Function<Order, Result> send =
+        order ->
+            net.apply(
+                "alpha",
+                new Command.Instruct(
+                    TestNetwork.CLIENT, sale.first.reference(), order, net.drawSecret(), 1, net.drawTag(amendment), net.ledgers.get("alpha").lastRefusal(TestNetwork.CLIENT)));
+    IntFunction<Order> seeing = n -> amendment.remarked(amendment.remarks().seeingReallocation(n));
+    send.apply(Reallocation.of(first, 1, first.securities(), cash));
+
+    assertThat(send.apply(seeing.apply(0)))
+        .isEqualTo(new Result.Refused(Refusal.REVISION_CONFLICT, Field.REALLOCATION));
+    assertThat(send.apply(seeing.apply(1))).isInstanceOf(Result.Accepted.class);
+    net.restoreTwin("alpha");
+
+    assertThat(sale.now().order().amendment()).isEqualTo(1);
+    assertThat(send.apply(amendment)).as("a copy").isInstanceOf(Result.Accepted.class);
+    assertThat(send.apply(Reallocation.of(amendment, 1, amendment.securities(), cash)))
+        .isInstanceOf(Result.Accepted.class);
+    assertThat(send.apply(seeing.apply(1))).as("a late copy").isInstanceOf(Result.Accepted.class);
+    assertThat(((Order.Settle) sale.now().order()).cash()).isEqualTo(cash);
   }
 
   @Test

@@ -132,6 +132,24 @@ class ConsoleAmendTest extends ConsoleFixture {
   }
 
   @Test
+  void norDoesAnAmendmentThatWasOnItsWayWhenTheyChangedIt() {
+    fund(ALDER, "passed/cash");
+    InstructionRequest seen = openAmend(byName("passed"));
+    browser.fill("#instruct", "amount", "77");
+    intercept("/instructions\\?after_refusal", "(window.isOnItsWay = true, gate.then(send))");
+    browser.click("#instruct", "Instruct");
+    browser.eventually(
+        () -> assertThat(browser.driver.executeScript("return window.isOnItsWay")).isEqualTo(true));
+    colleague.instruct(seen.reallocated().with(InstructionField.CASH_ACCOUNT, "passed/cash")).join();
+    letGo();
+
+    browser.sees("#instruct .problem", "accounts were changed since you opened");
+    assertThat(amendAmount("passed").instruction())
+        .extracting(InstructionRequest::cashAccount)
+        .isEqualTo("passed/cash");
+  }
+
+  @Test
   void norDoesAnotherActionUndoTheirSecuritiesAccount() {
     fund(ALDER, "turned/main");
     InstructionRequest seen = openAmend(byName("turned"));

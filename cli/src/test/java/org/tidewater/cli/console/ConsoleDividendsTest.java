@@ -167,7 +167,7 @@ class ConsoleDividendsTest extends ConsoleFixture {
     intercept("/calendar", "Promise.reject(new TypeError())");
     browser.press(live.network().profile(MERIDIAN).token(), Keys.ENTER);
 
-    browser.sees("#corporate-actions", "Paid by birch", "Ex-date 2099-01-04", "Announce");
+    browser.sees("#corporate-actions", "Paying ledger birch", "Ex-date", "2099-01-04", "Announce");
 
     try {
       for (int width : List.of(1_280, 800, 390)) {

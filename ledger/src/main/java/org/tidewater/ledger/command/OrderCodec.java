@@ -78,7 +78,7 @@ public final class OrderCodec {
               (held ? HELD : 0)
                   | (remarks.accruedUnits() == 0 ? 0 : ACCRUES)
                   | (remarks.isOnlyTerms() ? 0 : REMARKS)
-                  | (remarks.reallocation().number() == 0 ? 0 : REALLOCATED)
+                  | (remarks.reallocation().equals(Reallocation.NONE) ? 0 : REALLOCATED)
                   | (remarks.partRule().least() == null ? 0 : LEAST_PART)
                   | flagOf(remarks.partRule().stance())
                   | (endsWithItsDay ? ENDS_WITH_ITS_DAY : 0));
@@ -94,7 +94,7 @@ public final class OrderCodec {
       if (!remarks.isOnlyTerms()) {
         remarks.writeRest(out);
       }
-      if (remarks.reallocation().number() != 0) {
+      if (!remarks.reallocation().equals(Reallocation.NONE)) {
         remarks.reallocation().write(out);
       }
       Leg least = remarks.partRule().least();

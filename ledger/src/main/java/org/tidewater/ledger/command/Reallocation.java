@@ -12,7 +12,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  *
  * @param number 0 for the accounts with which it was instructed or last amended
  * @param first in the books, {@link OrderCodec#contentOf} version 0, by which a copy of that is
- *     known
+ *     known. Version 0 needs none, so an amendment says here {@linkplain #seen which it replaces}
  */
 public record Reallocation(int number, int first) {
   public static final int LAST = 999;
@@ -22,6 +22,17 @@ public record Reallocation(int number, int first) {
     if (number < 0 || number > LAST) {
       throw new IllegalArgumentException("reallocations are numbered from 1 to " + LAST);
     }
+  }
+
+  /** For an amendment whose sender saw the accounts of that number. */
+  static Reallocation seen(int number) {
+    return new Reallocation(0, number + 1);
+  }
+
+  /** Whether an amendment would undo a change of accounts that its sender had not seen. */
+  public static boolean wouldBeUndone(Order current, Order.Settle amendment) {
+    Reallocation said = amendment.remarks().reallocation();
+    return !said.equals(NONE) && !said.equals(seen(current.reallocation()));
   }
 
   /** The request that gives an instruction with these terms those accounts. */

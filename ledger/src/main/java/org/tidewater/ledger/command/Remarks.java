@@ -62,6 +62,10 @@ public record Remarks(
     return new Remarks(accruedUnits, priority, description, pool, parts, partRule, reallocation);
   }
 
+  public Remarks seeingReallocation(int number) {
+    return reallocated(Reallocation.seen(number));
+  }
+
   public Remarks described(String text, PartList from) {
     return new Remarks(accruedUnits, priorityRevision, text, pool, from, partRule, reallocation);
   }

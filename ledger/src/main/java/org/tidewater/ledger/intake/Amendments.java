@@ -68,6 +68,9 @@ public record Amendments(
       return refuse(Refusal.NOTHING_TO_AMEND);
     } else if (open.predatesLoss()) {
       return refuse(Refusal.PREDATES_LOSS);
+    } else if (order instanceof Order.Settle next
+        && Reallocation.wouldBeUndone(current.order(), next)) {
+      return new Result.Refused(Refusal.REVISION_CONFLICT, Field.REALLOCATION);
     }
     Refusal lost = order instanceof Order.Settle next ? naming.whyNotAmend(open, next) : null;
     if (lost != null) {

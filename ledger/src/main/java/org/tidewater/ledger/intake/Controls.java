@@ -18,6 +18,7 @@ import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.instruction.HoldState;
+import org.tidewater.ledger.corporate.OwnInstructions;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.InstructionTable;
 import org.tidewater.ledger.lifecycle.Changes;
@@ -36,6 +37,9 @@ public record Controls(
   private static final int HIGHEST_FIRST_REVISION = 2;
 
   Result apply(Control request, @Nullable Grant signer) {
+    if (request.client().equals(OwnInstructions.CLIENT)) {
+      return new Result.Refused(Refusal.FORBIDDEN, Field.NONE);
+    }
     ClientId client = signer == null ? request.client() : signer.client();
     Result.Refused bound = refusals.binding(request, client);
     if (bound != null) {

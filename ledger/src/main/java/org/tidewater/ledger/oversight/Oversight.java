@@ -132,7 +132,7 @@ public final class Oversight {
   private boolean isOvertaken(Proposal proposal) {
     return proposal.request() instanceof Command.Instruct move
         ? clerk.get().lookUpBriefly(move.client(), move.reference()) != null
-        : isSoAlready.test(proposal.request());
+        : isSoAlready.test(asApproved(proposal.request()));
   }
 
   /** Whoever sends again what a revoked credential had asked for becomes its maker. */
@@ -378,7 +378,8 @@ public final class Oversight {
     } else if (proposal.request() instanceof Command.Cancel named
         && !isOpen(clerk.get().lookUpBriefly(named.client(), named.reference()))) {
       return new Result.Refused(Refusal.UNKNOWN_PROPOSAL, Field.NONE);
-    } else if (isOvertaken(proposal)) {
+    } else if (!(proposal.request() instanceof CorporateAction) && isOvertaken(proposal)) {
+      // A step of a corporate action goes on instead, so that the books say why it is too late.
       proposals.remove(proposal);
       return new Result.Refused(Refusal.UNKNOWN_PROPOSAL, Field.NONE);
     } else if (word.approves() && proposal.maker().isRevoked(credentials)) {
@@ -422,14 +423,23 @@ public final class Oversight {
           .markApproved(
               client, reference, requireNonNull(standing).cause() == Standing.Cause.APPROVAL);
     }
-    return carryOut(asListed(proposal.request()), proposal.maker());
+    return carryOut(asApproved(proposal.request()), proposal.maker());
   }
 
-  /** Its ISIN may have been listed while it waited. */
-  private Command.Request asListed(Command.Request request) {
-    return request instanceof Command.Instruct sent
-        ? sent.with(sent.order().rescaled(context.rulebook().instruments()::resolve))
-        : request;
+  /**
+   * While it waited, a move's ISIN may have been listed, or another position corrected. A
+   * correction's revision only shuts out late copies, and an approval is none.
+   */
+  private Command.Request asApproved(Command.Request request) {
+    return switch (request) {
+      case Command.Instruct sent ->
+          sent.with(sent.order().rescaled(context.rulebook().instruments()::resolve));
+      case CorporateAction.Tried(var client, long afterRefusal, var word) ->
+          new CorporateAction.Tried(client, afterRefusal, (CorporateAction) asApproved(word));
+      case CorporateAction.Correct(var id, var account, var position, _) ->
+          new CorporateAction.Correct(id, account, position, Revision.ANY);
+      default -> request;
+    };
   }
 
   private Result reject(Proposal proposal) {

@@ -16,6 +16,9 @@ const WAITS = {
 
 const hint = (...text) => el('div', { class: 'hint' }, text);
 
+/** A line may break between the date and the time, and nowhere else. */
+const moment = (time) => clockTime(time).split(' ').map((piece) => [el('time', {}, piece), ' ']);
+
 export const wide = (columns, content) => content && el('tr', {}, el('td', { colspan: columns }, content));
 
 export const actionLink = (id, click, place = 'action') => link(`${place} ${id}`, () => click(id), id);
@@ -44,10 +47,10 @@ export function actionRow(action, choose) {
   return el('tr', {},
     el('td', {}, standing(action)),
     el('td', {}, actionLink(terms.id, choose)),
-    el('td', {}, kindOf(terms), terms.paying_ledger && hint(`Paid by ${terms.paying_ledger}`)),
+    el('td', {}, kindOf(terms), terms.paying_ledger && hint(`Paying ledger ${terms.paying_ledger}`)),
     el('td', { class: 'number' }, leg({ asset: terms.currency, amount: terms.rate })),
-    el('td', {}, el('time', {}, clockTime(terms.record_date)), terms.ex_date && hint('Ex-date ', el('time', {}, terms.ex_date))),
-    el('td', {}, el('time', {}, clockTime(terms.payment_date))),
+    el('td', {}, moment(terms.record_date), terms.ex_date && hint('Ex-date ', el('time', {}, terms.ex_date))),
+    el('td', {}, moment(terms.payment_date)),
     el('td', { class: 'number' }, leg(proceeds && { asset: terms.currency, amount: proceeds })));
 }
 

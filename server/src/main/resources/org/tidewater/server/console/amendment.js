@@ -4,6 +4,8 @@ import { ApiError, beforeSending, instructionPath } from './api.js';
 
 const PAUSE_MILLIS = 2_000;
 const CONFLICTS = ['reference_conflict', 'revision_conflict'];
+const AMENDED = 'It was amended';
+const REALLOCATED = 'Its accounts were changed';
 const CASH = ['cash_account', 'cash_allocations'];
 
 /** The terms that a field of the form stands for, if they are not just its namesake. An empty cash account follows the other. */
@@ -17,7 +19,7 @@ const numberOf = ({ instruction }) => instruction.amendment ?? 0;
 
 const accountsVersionOf = ({ instruction }) => instruction.reallocation ?? 0;
 
-const overtaken = (change = 'It was amended') => new ApiError({
+const overtaken = (change) => new ApiError({
   code: 'overtaken',
   message: `${change} since you opened this form, so this amendment was not made. Close the form, and press Amend again to see its terms now.`,
 }, [], 409);
@@ -53,11 +55,11 @@ export class Amendment {
     if (numberOf(now) === numberOf(this.#seen)) {
       const changed = this.#changedTerms(typed);
       // Each term that stands for an account comes with those for the cash.
-      if (accountsVersionOf(now) !== accountsVersionOf(this.#seen) && changed.includes('cash_account')) throw overtaken('Its accounts were changed');
+      if (accountsVersionOf(now) !== accountsVersionOf(this.#seen) && changed.includes('cash_account')) throw overtaken(REALLOCATED);
       const seen = typed.priority === this.shown.priority ? now.priority_revision : undefined;
-      this.#sent = { typed, terms: this.#over(now, changed, terms), query: { priority_revision: seen } };
+      this.#sent = { typed, terms: this.#over(now, changed, terms), query: { priority_revision: seen, seen_reallocation: accountsVersionOf(now) } };
     } else if (JSON.stringify(typed) !== JSON.stringify(this.#sent?.typed)) {
-      throw overtaken();
+      throw overtaken(AMENDED);
     }
     return this.#post();
   }
@@ -68,7 +70,8 @@ export class Amendment {
       await new Promise((resolve) => setTimeout(resolve, PAUSE_MILLIS));
       try {
         const now = await this.#read();
-        if (numberOf(now) !== numberOf(this.#seen) || now.matching === 'matched' || now.finished_at) return await this.#post();
+        const isOvertaken = numberOf(now) !== numberOf(this.#seen) || accountsVersionOf(now) !== this.#sent.query.seen_reallocation;
+        if (isOvertaken || now.matching === 'matched' || now.finished_at) return await this.#post();
       } catch (error) {
         if (error.isFinal) throw error;
       }
@@ -104,6 +107,6 @@ export class Amendment {
 
   async #post() {
     return this.#ledger.post('instructions', { ...await this.#ledger.newTry(), ...this.#sent.query }, this.#sent.terms)
-      .catch((error) => Promise.reject(CONFLICTS.includes(error.code) ? overtaken() : error));
+      .catch((error) => Promise.reject(CONFLICTS.includes(error.code) ? overtaken(error.field === 'reallocation' ? REALLOCATED : AMENDED) : error));
   }
 }

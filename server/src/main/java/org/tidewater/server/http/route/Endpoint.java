@@ -258,7 +258,7 @@ public enum Endpoint {
 
   public List<String> parameters() {
     return switch (this) {
-      case INSTRUCT -> List.of(Wire.AFTER_REFUSAL, "priority_revision");
+      case INSTRUCT -> List.of(Wire.AFTER_REFUSAL, "priority_revision", "seen_reallocation");
       case INSTRUCT_BATCH -> List.of(Wire.AFTER_REFUSAL);
       case CLAIM, CLAIM_BATCH -> List.of(Wire.CERTAIN, Wire.AFTER_REFUSAL);
       case CLAIM_FILE ->

@@ -16,7 +16,9 @@ import org.tidewater.files.instruct.InstructionRow;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reallocation;
 import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Remarks;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tag;
@@ -110,23 +112,29 @@ public final class Writes {
     Caller caller = request.caller();
     long afterRefusal = request.number(Wire.AFTER_REFUSAL, 0, Long.MAX_VALUE, 0);
     long priority = request.number("priority_revision", 0, Integer.MAX_VALUE, -1);
+    int accounts = (int) request.number("seen_reallocation", 0, Reallocation.LAST, -1);
     Secrets own = secretsOf(caller);
     return document ->
         instruct(
             own,
             caller.client(),
             Orders.reference(references.apply(document)),
-            seeing(priority, orders.apply(document, caller)),
+            seeing(priority, accounts, orders.apply(document, caller)),
             afterRefusal);
   }
 
-  private static Order seeing(long priorityRevision, Order order) {
-    if (priorityRevision < 0) {
+  private static Order seeing(long priorityRevision, int reallocation, Order order) {
+    if (priorityRevision < 0 && reallocation < 0) {
       return order;
-    } else if (order instanceof Order.Settle amendment && order.amendment() > 0) {
-      return amendment.remarked(amendment.remarks().seeing(new Revision(priorityRevision)));
+    } else if (order instanceof Order.Settle amendment
+        && order.amendment() > 0
+        && order.reallocation() == 0) {
+      Remarks seen = amendment.remarks().seeing(new Revision(priorityRevision));
+      return amendment.remarked(reallocation < 0 ? seen : seen.seeingReallocation(reallocation));
     }
-    throw Fields.invalid("priority_revision", "this is only for an amendment");
+    throw Fields.invalid(
+        priorityRevision < 0 ? "seen_reallocation" : "priority_revision",
+        "this is only for an amendment");
   }
 
   Command.Instruct instruct(
