@@ -171,7 +171,8 @@ class ConsoleDividendsTest extends ConsoleFixture {
 
     try {
       for (int width : List.of(1_280, 800, 390)) {
-        browser.resize(width, 1_800);
+        browser.resize(width, 1_000);
+        browser.driver.executeScript("arguments[0].scrollIntoView(false)", browser.find("#announce-action"));
         browser.photograph("dividends-" + width);
         assertThat(browser.overflow(width < 800 ? "html" : "#corporate-actions .scroll")).isZero();
         assertThat(browser.find("#announce-action [name=isin]").getSize().width).isGreaterThan(120);
