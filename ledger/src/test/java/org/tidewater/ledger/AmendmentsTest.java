@@ -84,7 +84,13 @@ class AmendmentsTest extends NamedDesks {
             net.apply(
                 "alpha",
                 new Command.Instruct(
-                    TestNetwork.CLIENT, sale.first.reference(), order, net.drawSecret(), 1, net.drawTag(amendment), net.ledgers.get("alpha").lastRefusal(TestNetwork.CLIENT)));
+                    TestNetwork.CLIENT,
+                    sale.first.reference(),
+                    order,
+                    net.drawSecret(),
+                    1,
+                    net.drawTag(amendment),
+                    net.ledgers.get("alpha").lastRefusal(TestNetwork.CLIENT)));
     IntFunction<Order> seeing = n -> amendment.remarked(amendment.remarks().seeingReallocation(n));
     send.apply(Reallocation.of(first, 1, first.securities(), cash));
 

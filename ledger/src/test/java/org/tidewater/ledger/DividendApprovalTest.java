@@ -79,7 +79,8 @@ class DividendApprovalTest extends ActionFixture {
     announce();
     payAndWait();
     Reference sale = new Reference("sale-1");
-    assertThat(net.ledgers.get("alpha").lookUp(OwnInstructions.CLIENT, sale).standing()).isNotNull();
+    assertThat(net.ledgers.get("alpha").lookUp(OwnInstructions.CLIENT, sale).standing())
+        .isNotNull();
 
     assertThat(
             List.of(
@@ -90,7 +91,8 @@ class DividendApprovalTest extends ActionFixture {
 
   private void requireFourEyes(String ledger) {
     net.apply(
-        ledger, new Approving.SetRule(new ApprovalRule(true, false, false, List.of()), Revision.ANY));
+        ledger,
+        new Approving.SetRule(new ApprovalRule(true, false, false, List.of()), Revision.ANY));
   }
 
   private List<Proposal> waiting(String ledger) {
@@ -99,6 +101,7 @@ class DividendApprovalTest extends ActionFixture {
 
   private Result approveTheFirst(String ledger) {
     Command.Request approval = new Approving.Decide(waiting(ledger).getFirst().id(), true);
-    return net.apply(ledger, new Access.FromFile(new ClientId("second"), Rights.OPERATOR, approval));
+    return net.apply(
+        ledger, new Access.FromFile(new ClientId("second"), Rights.OPERATOR, approval));
   }
 }

@@ -140,7 +140,9 @@ class ConsoleAmendTest extends ConsoleFixture {
     browser.click("#instruct", "Instruct");
     browser.eventually(
         () -> assertThat(browser.driver.executeScript("return window.isOnItsWay")).isEqualTo(true));
-    colleague.instruct(seen.reallocated().with(InstructionField.CASH_ACCOUNT, "passed/cash")).join();
+    colleague
+        .instruct(seen.reallocated().with(InstructionField.CASH_ACCOUNT, "passed/cash"))
+        .join();
     letGo();
 
     browser.sees("#instruct .problem", "accounts were changed since you opened");

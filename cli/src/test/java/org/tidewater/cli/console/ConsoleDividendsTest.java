@@ -65,7 +65,8 @@ class ConsoleDividendsTest extends ConsoleFixture {
 
     for (LedgerName hub : List.of(MERIDIAN, HARBOR)) {
       operate(hub);
-      browser.sees("#corporate-actions", "Paid in vouchers", "yet to give 250.00 EUR", "a-unfunded");
+      browser.sees(
+          "#corporate-actions", "Paid in vouchers", "yet to give 250.00 EUR", "a-unfunded");
     }
     operate(BIRCH);
     browser.sees("#corporate-actions", "Nothing owed", "a-unfunded");
@@ -172,7 +173,8 @@ class ConsoleDividendsTest extends ConsoleFixture {
     try {
       for (int width : List.of(1_280, 800, 390)) {
         browser.resize(width, 1_000);
-        browser.driver.executeScript("arguments[0].scrollIntoView(false)", browser.find("#announce-action"));
+        browser.driver.executeScript(
+            "arguments[0].scrollIntoView(false)", browser.find("#announce-action"));
         browser.photograph("dividends-" + width);
         assertThat(browser.overflow(width < 800 ? "html" : "#corporate-actions .scroll")).isZero();
         assertThat(browser.find("#announce-action [name=isin]").getSize().width).isGreaterThan(120);

@@ -96,7 +96,8 @@ class ConsoleFormsTest extends ConsoleFixture {
 
   @Test
   void aRejectedPaymentSaysSoAndAnApproversMessageCanBeDismissed() {
-    String terms = " --reference unwanted --currency USD --amount 5 --cash-account " + LiveNetwork.ACCOUNT;
+    String terms =
+        " --reference unwanted --currency USD --amount 5 --cash-account " + LiveNetwork.ACCOUNT;
     live.succeed("instruct --ledger birch --side receive --deadline 1h" + terms);
     String ticket = live.client(LiveNetwork.BIRCH).lookUp("unwanted").join().ticket();
     live.succeed("instruct --profile " + otto() + " --side deliver --ticket " + ticket + terms);

@@ -100,9 +100,12 @@ class ConsolePartsTest extends ConsoleFixture {
     String terms =
         " --by-name --reference %s --common-id %1$s --isin %s --quantity 100 --amount 2500.00 --currency USD --least-part 20 --deadline %s"
             .formatted(name, SHARES, Instant.now().plusSeconds(3_600));
-    live.succeed("instruct --ledger alder --side sell --counterparty birch --account " + name + terms);
     live.succeed(
-        "instruct --ledger birch --side buy --counterparty alder --account " + LiveNetwork.ACCOUNT + terms);
+        "instruct --ledger alder --side sell --counterparty birch --account " + name + terms);
+    live.succeed(
+        "instruct --ledger birch --side buy --counterparty alder --account "
+            + LiveNetwork.ACCOUNT
+            + terms);
     LiveNetwork.await(
         "it has gone as far as it can",
         () -> {
