@@ -92,7 +92,8 @@ class AmendmentsTest extends NamedDesks {
                     net.drawTag(amendment),
                     net.ledgers.get("alpha").lastRefusal(TestNetwork.CLIENT)));
     IntFunction<Order> seeing = n -> amendment.remarked(amendment.remarks().seeingReallocation(n));
-    send.apply(Reallocation.of(first, 1, first.securities(), cash));
+    assertThat(send.apply(Reallocation.of(first, 1, first.securities(), cash)))
+        .isInstanceOf(Result.Accepted.class);
 
     assertThat(send.apply(seeing.apply(0)))
         .isEqualTo(new Result.Refused(Refusal.REVISION_CONFLICT, Field.REALLOCATION));

@@ -62,6 +62,8 @@ export class InstructionView {
     this.#notePriority(state);
     redraw(this.#heading, el('div', { class: 'title' }, el('h2', {}, quoted(state.reference)), badge(shownStatus(state)), state.matching && badge(state.matching)),
       !state.finished_at && el('div', { class: 'actions' }, doubt(state)), waiting(state),
+      state.reference !== this.#reference && state.pool &&
+        el('p', { class: 'waiting expired' }, quoted(this.#reference), ' is one message of this block. Amend and Change accounts act on the whole block.'),
       this.#rejection && el('p', { class: 'waiting expired' }, `It needed a second person, and was rejected by ${this.#rejection.actor}.`));
     redraw(this.#terms, terms(state), state.near_miss && differences(state.near_miss));
     this.#drawActions();
