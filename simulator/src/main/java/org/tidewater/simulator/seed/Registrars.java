@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.AccountPath;
@@ -65,6 +67,11 @@ final class Registrars {
   private final List<ActionTerms> actions = new ArrayList<>();
   private final Set<ActionId> regretted = new HashSet<>();
   private final Map<ActionId, LedgerName> named = new TreeMap<>();
+  private final Set<Map.Entry<LedgerName, ActionId>> confirmed = new HashSet<>();
+
+  /** When each move was booked, of those that a loss may have undone since. */
+  private final Map<RebuildJudge.Paper, Long> moves = new LinkedHashMap<>();
+
   private boolean isOver;
 
   Registrars(Simulation simulation, PaperTrail trail, RebuildJudge outcomes, Dice dice) {
@@ -93,6 +100,10 @@ final class Registrars {
 
   /** Returns in how long the last payment time comes. */
   long schedule() {
+    return schedule(() -> 0);
+  }
+
+  long schedule(IntSupplier exDays) {
     long nowMillis = simulation.world().timeline().wallMillis();
     long leadMillis = cluster.layout().ladder().furthestCutoffMillis() + 200;
     long lastMillis = 0;
@@ -110,7 +121,7 @@ final class Registrars {
               dice.pick(List.of(1, 3, 10, 7_000)),
               nowMillis + recordMillis,
               nowMillis + paymentMillis,
-              0);
+              exDays.getAsInt());
       LedgerName payer = dice.pick(PAYERS);
       actions.add(terms);
       named.put(terms.id(), payer);
@@ -136,7 +147,11 @@ final class Registrars {
                 replica ->
                     replica.submit(
                         List.of(Command.InEpoch.of(replica.inspect().loss().epoch(), request)),
-                        _ -> {})));
+                        answer ->
+                            simulation
+                                .world()
+                                .trace()
+                                .note(() -> ledger + ": " + request + " gets " + answer))));
   }
 
   private @Nullable ActionView viewAt(LedgerName ledger, ActionTerms terms) {
@@ -299,6 +314,7 @@ final class Registrars {
       mistype(ledger, terms.id(), replayed);
     }
     simulation.faults().count(FaultKind.PAYOUT_HELD);
+    confirmed.add(Map.entry(ledger, terms.id()));
     operate(ledger, new CorporateAction.Confirm(terms.id(), Revision.ANY));
   }
 
@@ -362,11 +378,35 @@ final class Registrars {
     return positions.values().stream().mapToLong(Long::longValue).sum();
   }
 
+  List<ActionTerms> paid() {
+    return actions.stream()
+        .filter(terms -> !regretted.contains(terms.id()) && viewAt(depository, terms) != null)
+        .toList();
+  }
+
+  void beforeLoss() {
+    trail.papers().stream()
+        .filter(paper -> paper.request().order() instanceof Order.Move && outcomes.isSettled(paper))
+        .forEach(move -> moves.put(move, requireNonNull(outcomes.lookUp(move)).finishedMillis()));
+  }
+
+  /** The replay cannot show this, since it leaves a lost move out as the books do. */
+  private void demandHeldWhereMovesWereLost(ActionTerms terms) {
+    moves.forEach((move, millis) -> {
+      if (move.request().order() instanceof Order.Move order
+          && order.leg().asset().equals(terms.security())
+          && millis < terms.recordMillis()
+          && !outcomes.isSettled(move)
+          && !confirmed.contains(Map.entry(move.ledger(), terms.id()))) {
+        throw Promise.PROCEEDS.broken(
+            "%s lost %s, and paid %s unaided".formatted(move.ledger(), order, terms));
+      }
+    });
+  }
+
   void judge() {
-    List<ActionTerms> paid =
-        actions.stream()
-            .filter(terms -> !regretted.contains(terms.id()) && viewAt(depository, terms) != null)
-            .toList();
+    List<ActionTerms> paid = paid();
+    paid.forEach(this::demandHeldWhereMovesWereLost);
     paid.forEach(_ -> simulation.faults().count(FaultKind.DIVIDEND));
     judge.judge(paid, trail.papers(), named, FUNDING);
   }
