@@ -14,7 +14,7 @@ A position had one reference, and a refusal uses a reference up. The check of fu
 
 ## Fix
 
-`--from` must have no sub-accounts. A position that has ended unbooked goes on to the next reference, which is safe now that [the ledger books each once](opening-position-is-booked-twice.md).
+`--from` must have no sub-accounts. A position that has ended unbooked goes on to the next reference, which is safe now that [the ledger books each once](opening-position-is-booked-twice.md). At first it also went on while another figure waited for approval, so that both waited. A tester's script, `messages3/corrected-positions-leave-wrong-ones-waiting`, showed that.
 
 ## Test
 

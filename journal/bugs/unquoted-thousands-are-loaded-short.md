@@ -14,7 +14,7 @@ Set-up files were read by `CsvTable`, which was written for workloads and lacks 
 
 ## Fix
 
-A row is refused if it reads otherwise with some cells joined. See [one reader of set-up files](../set-up-files.md).
+A row is refused if it reads otherwise with some cells joined. At first a control total excused that, until a tester's script, `messages3/unquoted-total-vouches-for-short-figures`, left the total unquoted too. See [one reader of set-up files](../set-up-files.md).
 
 ## Test
 

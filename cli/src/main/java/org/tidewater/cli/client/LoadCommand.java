@@ -1,5 +1,6 @@
 package org.tidewater.cli.client;
 
+import org.tidewater.ledger.command.Refusal;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
@@ -47,10 +48,6 @@ import picocli.CommandLine.Parameters;
       "Running it again is safe, and does only what is not yet done."
     })
 public final class LoadCommand extends LedgerCommand {
-  /** The ledger gives these for good. */
-  private static final Set<ErrorCode> SPENT =
-      Set.of(ErrorCode.NOT_APPROVED, ErrorCode.INSUFFICIENT_BALANCE, ErrorCode.REFERENCE_CONFLICT);
-
   private static final int MOST_TRIES = 99;
 
   enum Kind {
@@ -195,8 +192,18 @@ public final class LoadCommand extends LedgerCommand {
                 .toList());
   }
 
+  /** Not while another amount waits for approval under it, since then both would wait. */
   private static boolean isSpent(LedgerClient client, String reference, @Nullable ApiError error) {
-    return error != null && SPENT.contains(error.code()) && !isBooked(client, reference);
+    if (error == null) {
+      return false;
+    }
+    return switch (error.code()) {
+      case NOT_APPROVED, INSUFFICIENT_BALANCE -> true;
+      case REFERENCE_CONFLICT ->
+          error.message().contains(Refusal.REFERENCE_REFUSED.explanation())
+              || statusOf(client, reference) == InstructionStatus.LOST;
+      default -> false;
+    };
   }
 
   /** Why the source cannot cover what is still to book, or null. */
@@ -220,7 +227,7 @@ public final class LoadCommand extends LedgerCommand {
             sum(
                 ofAsset.getValue().stream()
                     .filter(one -> !holders.contains(one.account()))
-                    .filter(one -> !isBooked(client, one.reference())));
+                    .filter(one -> statusOf(client, one.reference()) != InstructionStatus.SETTLED));
       }
       if (has.compareTo(needs) < 0) {
         return "%s has %s %s available, and the positions still to book need %s"
@@ -244,15 +251,15 @@ public final class LoadCommand extends LedgerCommand {
         .reduce(BigDecimal.ZERO, BigDecimal::add);
   }
 
-  private static boolean isBooked(LedgerClient client, String reference) {
+  private static @Nullable InstructionStatus statusOf(LedgerClient client, String reference) {
     try {
-      return client.lookUp(reference).join().status() == InstructionStatus.SETTLED;
+      return client.lookUp(reference).join().status();
     } catch (CompletionException e) {
       ApiError error = ApiException.errorOf(e);
       if (error == null || error.code() != ErrorCode.UNKNOWN_REFERENCE) {
         throw e;
       }
-      return false;
+      return null;
     }
   }
 

@@ -1,5 +1,6 @@
 package org.tidewater.cli.files;
 
+import static org.tidewater.cli.live.LiveNetwork.BIRCH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.cli.live.LiveNetwork.ACCOUNT;
 import static org.tidewater.cli.live.LiveNetwork.ALDER;
@@ -86,6 +87,23 @@ class OpeningPositionsTest {
     live.succeed("open --ledger alder long/path");
     live.succeed(LOAD, file);
     assertThat(cents("long/path")).isEqualTo(200);
+  }
+
+  @Test
+  void aCorrectedFigureWaitsOnlyOnceTheWrongOneIsRejected() throws IOException {
+    String load = "load positions --ledger birch --from " + ACCOUNT;
+    String checker = folder.resolve("checker.json").toString();
+    live.succeed("credential issue --ledger birch checker --role operator --out", checker);
+    live.succeed("four-eyes --ledger birch --moves");
+    assertThat(live.fail(load, positions("fund,USD,1000"))).contains("waits: awaiting_approval");
+
+    String corrected = positions("fund,USD,100");
+    assertThat(live.fail(load, corrected)).contains("reference_conflict");
+
+    String id = live.client(BIRCH).approvals().waiting(null).join().approvals().getFirst().id();
+    var _ = CommandRun.of(List.of("reject", id, "--profile", checker));
+    assertThat(live.fail(load, corrected)).contains("waits: awaiting_approval");
+    assertThat(live.client(BIRCH).approvals().waiting(null).join().approvals()).hasSize(1);
   }
 
   private static long cents(String account) {

@@ -69,7 +69,6 @@ final class SetupTable<T> {
   private final List<String> ignored;
   private final RowWitnesses witnesses = new RowWitnesses();
   private final StatedTotals stated = new StatedTotals();
-  private boolean hasControlTotal;
   private int mostDecimals;
   private int count;
 
@@ -203,7 +202,6 @@ final class SetupTable<T> {
     private boolean keepTotals(CsvRecord record) {
       Map<Total, String> totals = TotalRows.in(record, header.separator(), this::asColumn);
       stated.keep(record.getStartingLineNumber(), totals, header.separator(), problems);
-      hasControlTotal |= totals.containsKey(Total.CONTROL_TOTAL);
       return !totals.isEmpty();
     }
 
@@ -214,7 +212,7 @@ final class SetupTable<T> {
 
     /**
      * An unquoted comma shifts every later cell. A row is refused if it says something else with
-     * some cells joined, unless serial numbers or a control total bear it out.
+     * some cells joined, unless serial numbers bear it out. A total may be split in the same way.
      */
     private void refuseRunOn(CsvRecord record, BitSet quoted, T asWritten) {
       boolean isWide = record.getFieldCount() > header.width();
@@ -236,7 +234,8 @@ final class SetupTable<T> {
           List<String> cells = new ArrayList<>(record.getFields());
           cells.subList(start + 1, end + 1).clear();
           cells.set(start, text);
-          if (isOtherReading(attempt(record, cells), asWritten)) {
+          T joined = attempt(record, cells);
+          if (joined != null && !joined.equals(asWritten)) {
             throw rowOf(record, cells)
                 .problem(
                     others.name(start),
@@ -246,13 +245,6 @@ final class SetupTable<T> {
           }
         }
       }
-    }
-
-    /** The row as written is held to the total, so a reading that would change it is not meant. */
-    private boolean isOtherReading(@Nullable T joined, T asWritten) {
-      return joined != null
-          && !joined.equals(asWritten)
-          && !(hasControlTotal && !Objects.equals(rows.amount(joined), rows.amount(asWritten)));
     }
 
     private @Nullable T attempt(CsvRecord record, List<String> cells) {

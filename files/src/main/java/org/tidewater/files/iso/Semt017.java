@@ -102,7 +102,7 @@ public final class Semt017 {
     String progress = booking.progress();
     out.put(
         "TxDtls/TxAddtlDtls",
-        progress == null && lacksAmount ? "No cash for this trade is booked beside it" : progress);
+        progress == null && lacksAmount ? "This statement does not have its amount" : progress);
   }
 
   private static @Nullable String typeOf(Statement.Movement movement) {

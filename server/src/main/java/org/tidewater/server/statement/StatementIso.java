@@ -80,12 +80,23 @@ public final class StatementIso implements StatementWriter {
 
   @Override
   public void add(Statement.Movement movement) {
-    if ((movement.asset().length() == CURRENCY_LENGTH) == isOfCash) {
+    if (isCash(movement) == isOfCash) {
       waiting.add(movement);
       if (waiting.size() > 2 * MOVEMENTS_A_PAGE) {
         writePage(false);
       }
-    } else if (!isOfCash && movement.kind().equals("trade") && movement.hash() != null) {
+    }
+  }
+
+  private static boolean isCash(Statement.Movement movement) {
+    return movement.asset().length() == CURRENCY_LENGTH;
+  }
+
+  /** In a block, one account's cash may pay for the securities of others. */
+  @Override
+  public void addOfOneAccount(Statement.Movement movement) {
+    add(movement);
+    if (!isOfCash && isCash(movement) && movement.kind().equals("trade")) {
       latestCash.put(new Side(movement), movement);
       if (latestCash.size() > 3 * MOVEMENTS_A_PAGE) {
         latestCash.pollFirstEntry();

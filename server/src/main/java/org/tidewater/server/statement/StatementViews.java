@@ -77,7 +77,12 @@ public final class StatementViews {
         posting != null;
         posting = reader.nextMovement()) {
       shown.add(posting.asset());
-      writer.add(movement(posting));
+      Cause.Origin origin = posting.cause().origin();
+      if (origin != null && origin.sharedDepth() == posting.account().depth()) {
+        writer.addOfOneAccount(movement(posting));
+      } else {
+        writer.add(movement(posting));
+      }
     }
     SortedMap<Asset, Long> closing = reader.balances();
     closing.keySet().retainAll(shown);

@@ -10,6 +10,11 @@ public interface StatementWriter {
 
   void add(Statement.Movement movement) throws IOException;
 
+  /** For a movement whose instruction names no other account. */
+  default void addOfOneAccount(Statement.Movement movement) throws IOException {
+    add(movement);
+  }
+
   /** Writes an ending, without which a reader knows the statement to be cut short. */
   void close(Statement.Heading heading, List<Statement.Balance> closing) throws IOException;
 }

@@ -308,15 +308,15 @@ class StatementApiTest {
                   (movements, _) -> Collections.nCopies(movements.size(), Shares.NONE),
                   () -> new StatementReader(rig.csd.postings(), query));
           pages.open(heading, List.of());
-          pages.add(traded("sale-1", "fund/a", ApiRig.ISIN, "-210"));
+          pages.addOfOneAccount(traded("sale-1", "fund/a", ApiRig.ISIN, "-210"));
           pages.add(traded("sale-2", "fund/a", ApiRig.ISIN, "-1"));
-          pages.add(traded("sale-2", "fund/b", "USD", "31.50"));
-          pages.add(traded("sale-1", "fund/a", "USD", "6615.00"));
+          pages.add(traded("sale-2", "fund/a", "USD", "31.50"));
+          pages.addOfOneAccount(traded("sale-1", "fund/a", "USD", "6615.00"));
           pages.close(heading, List.of());
         });
 
     assertThat(textsOf(xml.toString(UTF_8), "<(?:Amt Ccy=\"USD\"|TxAddtlDtls)>([^<]+)"))
-        .containsExactly("6615.00", "No cash for this trade is booked beside it");
+        .containsExactly("6615.00", "This statement does not have its amount");
   }
 
   private static Statement.Movement traded(

@@ -88,6 +88,7 @@ class SetupFilesTest {
           account,asset,amount,reference~a,USD,48,50~                    | 48,50' may be one
           account,asset,price,amount,note~a,XS0000000017,1,037,64~       | 1,037' may be one
           account,asset,name,amount,note~a,USD,Fund,2,500,~              | Fund,2' may be one
+          account,asset,amount,note~a,USD,48,300.00,~Total,,48,300.00,~  | 48,300.00' may be one
           account,asset,quantity,amount~a,XS0000000017,64,2368~          | the column 'quantity'
           account,asset,amount,D/C~a,USD,5.00,D~                         | the column 'D/C'
           Record count: 2~account,asset,amount~a,USD,5.00~               | the rows number 1
@@ -110,7 +111,7 @@ class SetupFilesTest {
         "account,asset,amount,remark~count-1,USD,\"48,300.00\"~rows,USD,5,12 apples~",
         "account,asset,amount,row~count-1,USD,48300,100~rows,USD,5,101~",
         "account,asset,amount,note,~count-1,USD,48300,late,~rows,USD,5,,~",
-        "Control total,48305.00~account,asset,amount,note~count-1,USD,48300,25~rows,USD,5~",
+        "Control total,48305.00~account,asset,amount,note~count-1,USD,48300~rows,USD,5~",
         "Holdings~Record count: 2~;Account;Asset;Amount~0;count-1;USD;48.300,00~1;rows;USD;5~",
         "account,asset,amount~count-1,USD,48300~rows,USD,5~Total,,48305~Record count: 2~"
       })
