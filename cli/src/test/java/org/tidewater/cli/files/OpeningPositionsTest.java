@@ -95,14 +95,14 @@ class OpeningPositionsTest {
     String checker = folder.resolve("checker.json").toString();
     live.succeed("credential issue --ledger birch checker --role operator --out", checker);
     live.succeed("four-eyes --ledger birch --moves");
-    assertThat(live.fail(load, positions("fund,USD,1000"))).contains("waits: awaiting_approval");
+    assertThat(live.fail(load, positions("fund,USD,1000"))).contains("waits: this waits for a second person");
 
     String corrected = positions("fund,USD,100");
     assertThat(live.fail(load, corrected)).contains("reference_conflict");
 
     String id = live.client(BIRCH).approvals().waiting(null).join().approvals().getFirst().id();
     var _ = CommandRun.of(List.of("reject", id, "--profile", checker));
-    assertThat(live.fail(load, corrected)).contains("waits: awaiting_approval");
+    assertThat(live.fail(load, corrected)).contains("waits: this waits for a second person");
     assertThat(live.client(BIRCH).approvals().waiting(null).join().approvals()).hasSize(1);
   }
 
