@@ -1,6 +1,5 @@
 package org.tidewater.cli.client;
 
-import org.tidewater.ledger.command.Refusal;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
@@ -32,6 +31,7 @@ import org.tidewater.api.json.Receipt;
 import org.tidewater.api.json.SupplyRequest;
 import org.tidewater.files.instruct.DecimalMark;
 import org.tidewater.files.instruct.SetupFiles;
+import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.rulebook.InstrumentList;
 import org.tidewater.server.translate.FileRules;
 import picocli.CommandLine.Command;

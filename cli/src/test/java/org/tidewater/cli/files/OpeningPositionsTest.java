@@ -1,9 +1,9 @@
 package org.tidewater.cli.files;
 
-import static org.tidewater.cli.live.LiveNetwork.BIRCH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.cli.live.LiveNetwork.ACCOUNT;
 import static org.tidewater.cli.live.LiveNetwork.ALDER;
+import static org.tidewater.cli.live.LiveNetwork.BIRCH;
 import static org.tidewater.cli.live.LiveNetwork.CASH;
 
 import java.io.IOException;
@@ -95,7 +95,8 @@ class OpeningPositionsTest {
     String checker = folder.resolve("checker.json").toString();
     live.succeed("credential issue --ledger birch checker --role operator --out", checker);
     live.succeed("four-eyes --ledger birch --moves");
-    assertThat(live.fail(load, positions("fund,USD,1000"))).contains("waits: this waits for a second person");
+    assertThat(live.fail(load, positions("fund,USD,1000")))
+        .contains("waits: this waits for a second person");
 
     String corrected = positions("fund,USD,100");
     assertThat(live.fail(load, corrected)).contains("reference_conflict");
