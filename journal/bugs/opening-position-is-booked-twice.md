@@ -16,6 +16,8 @@ Only the position's reference kept it from being booked again, and a reference b
 
 The ledger keeps a note of each opening position by account and asset. See [one reader of set-up files](../set-up-files.md).
 
+Positions that 0.6.0 booked have no note, and that is still open. A tester's script, `messages3/position-of-060-is-issued-again`, has a colleague load one again once its account is empty. A migration could find them among the lasting references.
+
 ## Test
 
 `OpeningPositionsTest`.

@@ -14,7 +14,7 @@ Set-up files were read by `CsvTable`, which was written for workloads and lacks 
 
 ## Fix
 
-A row is refused if it reads otherwise with some cells joined. At first a control total excused that, until a tester's script, `messages3/unquoted-total-vouches-for-short-figures`, left the total unquoted too. See [one reader of set-up files](../set-up-files.md).
+A row is refused if it reads otherwise with some cells joined. At first a control total excused that, until a tester's script, `messages3/unquoted-total-vouches-for-short-figures`, left the total unquoted too. Files of instructions had that fault as well, so a sum is now read with the cells that it may run on into. See [one reader of set-up files](../set-up-files.md).
 
 ## Test
 

@@ -47,7 +47,7 @@ final class TotalRows {
 
   /** The same in any file. {@code read} gives the column that is read at a position, if any. */
   static Map<Total, String> in(CsvRecord row, char separator, IntFunction<@Nullable Column> read) {
-    Map<Total, String> sums = sums(read, row);
+    Map<Total, String> sums = sums(read, row, separator);
     return sums.isEmpty() ? labelled(separator, row) : sums;
   }
 
@@ -60,7 +60,7 @@ final class TotalRows {
       return Map.of();
     }
     return row.getFields().stream().filter(cell -> !cell.isBlank()).count() > MOST_CELLS
-        ? sums(layout::read, row)
+        ? sums(layout::read, row, layout.header().separator())
         : above(layout, row);
   }
 
@@ -93,7 +93,7 @@ final class TotalRows {
   }
 
   /** A spreadsheet's row of sums. */
-  private static Map<Total, String> sums(IntFunction<@Nullable Column> read, CsvRecord row) {
+  private static Map<Total, String> sums(IntFunction<@Nullable Column> read, CsvRecord row, char separator) {
     Map<Total, String> sums = new EnumMap<>(Total.class);
     boolean hasLabel = false;
     for (int position = 0; position < row.getFieldCount(); position++) {
@@ -105,13 +105,27 @@ final class TotalRows {
       if (isSumLabel(cell)) {
         hasLabel = true;
       } else if (column == Column.AMOUNT) {
-        sums.put(Total.CONTROL_TOTAL, cell);
+        sums.put(Total.CONTROL_TOTAL, runningOn(read, row, position, separator));
       } else if (column == Column.QUANTITY) {
-        sums.put(Total.QUANTITY_TOTAL, cell);
+        sums.put(Total.QUANTITY_TOTAL, runningOn(read, row, position, separator));
       } else if (column != null && column != Column.CURRENCY && column != Column.ACCRUED_INTEREST) {
         return Map.of();
       }
     }
     return hasLabel ? sums : Map.of();
+  }
+
+  /** A sum that an unquoted comma has split would agree with rows that are split in the same way. */
+  private static String runningOn(
+      IntFunction<@Nullable Column> read, CsvRecord row, int position, char separator) {
+    String figure = CsvRow.text(row, position);
+    for (int next = position + 1; separator == ',' && read.apply(next) == null; next++) {
+      String longer = figure + "," + CsvRow.text(row, next);
+      if (NumberSpelling.fitting(longer).isEmpty()) {
+        break;
+      }
+      figure = longer;
+    }
+    return figure;
   }
 }

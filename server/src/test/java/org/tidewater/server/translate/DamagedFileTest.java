@@ -215,6 +215,18 @@ class DamagedFileTest {
   }
 
   @Test
+  void aSumThatRunsOnDoesNotBearOutRowsThatDo() {
+    refused(
+        """
+        reference,side,isin,quantity,currency,deadline,securities_account,amount,note
+        A,sell,US0378331005,10,USD,2030-01-31T17:00:00Z,fund,48,300.00
+        B,sell,US0378331005,10,USD,2030-01-31T17:00:00Z,fund,12,100.00
+        Total,,,,,,,60,400.00
+        """,
+        "gives 60400.00");
+  }
+
+  @Test
   void aManifestsEqualEntriesAreAddedUp() {
     String entry = "<MnfstData><NbOfDocs>1</NbOfDocs></MnfstData>";
     String manifest = "<PyldDesc>" + entry + entry + "</PyldDesc>";
