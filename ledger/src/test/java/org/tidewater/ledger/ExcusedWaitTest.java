@@ -6,10 +6,15 @@ import static org.tidewater.ledger.TestNetwork.SHARE;
 import static org.tidewater.ledger.TestNetwork.split;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Control;
+import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Revision;
+import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Scope;
@@ -29,6 +34,25 @@ class ExcusedWaitTest extends ActionFixture {
 
     assertThat(urgent.status()).isEqualTo(Status.SETTLED);
     assertThat(routine.status()).isEqualTo(Status.SHORT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {12_000, 9_000, 6_000, 3_000, 1_000})
+  void butNotFromAnAffordableOneThatWouldExpire(long beforeMillis) {
+    announce();
+    Handle absent = net.sell("alpha", 10, 1_000);
+    net.apply("alpha", new Control.Hold(TestNetwork.CLIENT, absent.first.reference(), true));
+    passUntil(recordMillis - beforeMillis);
+    net.instruct("beta", Orders.purchase(split(EURO, 1_000), absent, 9));
+    net.pass(100);
+    var order =
+        new Order.Settle(
+            Side.RECEIVE, null, split(EURO, 900), net.in(12_000), Scope.NETWORK, 0, null);
+    Handle receipt = net.instruct("gamma", order);
+    Handle routine = net.instruct("beta", Orders.payment(split(EURO, 900), receipt, 0));
+    net.pass(12_000);
+
+    assertThat(routine.status()).isEqualTo(Status.SETTLED);
   }
 
   @Test

@@ -27,7 +27,10 @@ import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.view.MarketClaim;
 import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionTerms;
+import org.tidewater.protocol.value.Amount;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.SettlementDate;
 
@@ -39,10 +42,14 @@ class MarketClaimTest extends NamedDesks {
   private final long recordMillis = net.nowMillis + 25_000;
 
   private Result announce(int exDay) {
+    return announce(exDay, recordMillis);
+  }
+
+  private Result announce(int exDay, long millis) {
     net.apply("M", new Command.SealKey(net.drawSecret()));
     var terms =
         new ActionTerms(
-            ID, ActionTerms.Type.DIVIDEND, SHARE, EURO, 37, 10, recordMillis, recordMillis, exDay);
+            ID, ActionTerms.Type.DIVIDEND, SHARE, EURO, 37, 10, millis, millis, exDay);
     LedgerName payer = net.ledgers.get("cust1").config().name();
     Result result = net.apply("M", new CorporateAction.Announce(terms, payer));
     net.run();
@@ -153,6 +160,36 @@ class MarketClaimTest extends NamedDesks {
     talk();
 
     assertOwed(false, -37);
+  }
+
+  @Test
+  void aClaimOutlastsItsOutcomeAndAChangeOfTheRecordDatesCutOff() {
+    closeAt(86_000);
+    announce(today, (today + 4) * SettlementDate.DAY_MILLIS + 86_000_000);
+    settle(sale(), purchase().with(draft -> draft.tradeDay = today));
+    assertOwed(false, -37);
+    AccountPath other = new AccountPath("other");
+    net.apply("beta", new Command.Open(other));
+    for (int day = 0; day < 3; day++) {
+      for (int move = 0; move < 3_000; move++) {
+        net.submit("beta", new Order.Move(TestNetwork.MAIN, other, new Leg(EURO, new Amount(1))));
+      }
+      net.acknowledgeAll();
+      net.pass(SettlementDate.DAY_MILLIS);
+    }
+
+    closeAt(86_060);
+
+    assertOwed(false, -37);
+  }
+
+  private void closeAt(int second) {
+    BusinessCalendar usual = BusinessCalendar.ALWAYS_OPEN;
+    var hours = new BusinessCalendar.Hours(0, second, second, second);
+    var calendar =
+        new BusinessCalendar(usual.zone(), usual.offsets(), usual.weekdays(), List.of(), hours);
+    assertThat(net.apply("M", new Command.Publish(calendar, Revision.ANY))).isEqualTo(Result.DONE);
+    talk();
   }
 
   @Test

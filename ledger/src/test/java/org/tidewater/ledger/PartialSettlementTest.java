@@ -23,6 +23,7 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartRule;
 import org.tidewater.ledger.command.Reallocation;
 import org.tidewater.ledger.command.Refusal;
+import org.tidewater.ledger.command.Reallocation;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Split;
@@ -160,7 +161,7 @@ class PartialSettlementTest extends NamedDesks {
     pass(6);
     net.expect("beta", EURO, 480_000);
     pass(6);
-    assertThat(purchase.now().parts()).isNull();
+    assertThat(List.of(sale, purchase)).allMatch(side -> side.now().parts() == null);
     assertThat(net.balance("beta", EURO)).isEqualTo(1_000_000);
 
     net.expect("beta", EURO, 1);
@@ -169,14 +170,65 @@ class PartialSettlementTest extends NamedDesks {
     assertParts(100, 6, 600, 960_000, sale, purchase);
   }
 
+  @Test
+  void aHopelessPurchaseThatIsFundedInFullKeepsItsPriority() {
+    allow("alpha", "beta");
+    sale().shares(800).cents(4_000_000).leastPart(50).send();
+    Handle urgent =
+        purchase().shares(800).cents(4_000_000).leastPart(50).with(one -> one.priority = 9).send();
+    sale().shares(100).cents(2_500_000).leastPart(100).send();
+    Handle routine = purchase().shares(100).cents(2_500_000).leastPart(100).send();
+    net.expect("beta", EURO, 500_000);
+    pass(7);
+
+    net.fund("beta", EURO, 3_000_000);
+    pass(30);
+
+    assertThat(urgent.status()).isEqualTo(Status.SETTLED);
+    assertThat(urgent.now().parts()).isNull();
+    assertThat(routine.status()).isEqualTo(Status.SHORT);
+  }
+
+  @Test
+  void aHopelessPurchaseCanBeReallocatedToABlock() {
+    allow("alpha", "beta");
+    net.apply("beta", new Command.Open(OTHER));
+    net.submit("beta", new Order.Move(MAIN, OTHER, new Leg(EURO, new Amount(500_000))));
+    Handle sale = sale().shares(1_000).cents(1_000_000).leastPart(100).send();
+    Handle purchase = purchase().shares(1_000).cents(1_000_000).leastPart(100).send();
+    pass(7);
+
+    Order.Settle block =
+        Reallocation.of(
+            (Order.Settle) purchase.first.order(),
+            1,
+            Orders.spread(SHARE, List.of(MAIN, OTHER), 500),
+            Orders.spread(EURO, List.of(MAIN, OTHER), 500_000));
+    var request =
+        new Command.Instruct(
+            TestNetwork.CLIENT, purchase.first.reference(), block, net.drawSecret());
+    assertThat(net.apply("beta", request)).isInstanceOf(Result.Accepted.class);
+    pass(30);
+
+    assertAll(Status.SETTLED, sale, purchase);
+  }
+
   /** It buys for 1,600,000 in two parts. Each pair of balances funds the same parts. */
   @ParameterizedTest
   @CsvSource({"1200000, 399999, 400000", "700000, 899999, 900000"})
   void nothingThatABuyerSendsShowsMoreThanHowManyPartsItCanPay(long expects, long one, long other) {
-    assertThat(hopsOfABuyerWith(one, expects)).isEqualTo(hopsOfABuyerWith(other, expects));
+    assertThat(hopsOfABuyerWith(one, expects, 500))
+        .isEqualTo(hopsOfABuyerWith(other, expects, 500));
   }
 
-  private static List<List<Object>> hopsOfABuyerWith(long cents, long expects) {
+  @Test
+  @ExpectedToFail(value = "parts-offer-shows-balance", withExceptions = AssertionError.class)
+  void norDoesItIfItsOwnLeastPartIsTheSmaller() {
+    assertThat(hopsOfABuyerWith(399_999, 1_200_000, 250))
+        .isEqualTo(hopsOfABuyerWith(400_000, 1_200_000, 250));
+  }
+
+  private static List<List<Object>> hopsOfABuyerWith(long cents, long expects, long leastPart) {
     PartialSettlementTest run = new PartialSettlementTest();
     run.allow("alpha", "beta");
     run.net.apply("beta", new Command.Open(OTHER));
@@ -190,7 +242,7 @@ class PartialSettlementTest extends NamedDesks {
           return hop.message();
         };
     run.sale().shares(1_000).cents(1_600_000).leastPart(500).send();
-    run.purchase().shares(1_000).cents(1_600_000).leastPart(500).send();
+    run.purchase().shares(1_000).cents(1_600_000).leastPart(leastPart).send();
     run.net.assertEverythingEnds();
     return hops;
   }

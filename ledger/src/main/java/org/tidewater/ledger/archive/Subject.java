@@ -1,6 +1,7 @@
 package org.tidewater.ledger.archive;
 
 import java.util.HexFormat;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
@@ -18,6 +19,7 @@ import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -145,7 +147,18 @@ public record Subject(int kind, String owner, String text) {
   }
 
   private static String keyOf(ActionTerms action) {
-    return action.id() + "\n" + action.recordMillis() + "\n";
+    return action.id() + "\n" + issueOf(action) + "\n";
+  }
+
+  /**
+   * Tells actions with one id apart, roughly in the order of their days. A record time can move
+   * until it has come, and only an action with an ex-date has claims by then.
+   */
+  public static long issueOf(ActionTerms action) {
+    int pays = Objects.hash(action.security().packed(), action.currency().packed(), action.numerator(), action.denominator());
+    return action.exDay() == 0
+        ? action.recordMillis()
+        : action.exDay() * SettlementDate.DAY_MILLIS + Math.floorMod(pays, SettlementDate.DAY_MILLIS);
   }
 
   public static Subject child(LedgerName child) {

@@ -28,9 +28,9 @@ final class ClaimHistory {
   /** Each trade of a page is a read of the disk, on the ledger's thread. */
   private static final int MOST_TRADES_A_PAGE = 200;
 
-  private record Key(ActionId action, long recordMillis) {
+  private record Key(ActionId action, long issue) {
     static Key of(ActionTerms terms) {
-      return new Key(terms.id(), terms.recordMillis());
+      return new Key(terms.id(), Subject.issueOf(terms));
     }
   }
 
@@ -38,7 +38,7 @@ final class ClaimHistory {
 
   /** Clients are counted apart, so that a desk's cursor says nothing of another's trades. */
   private final NavigableMap<Key, NavigableMap<ClientId, Long>> counts =
-      new TreeMap<>(Comparator.comparingLong(Key::recordMillis).thenComparing(Key::action));
+      new TreeMap<>(Comparator.comparingLong(Key::issue).thenComparing(Key::action));
 
   private long countsHeld;
 
@@ -143,7 +143,7 @@ final class ClaimHistory {
     out.writeInt(counts.size());
     counts.forEach((key, its) -> {
       key.action().write(out);
-      out.writeLong(key.recordMillis()).writeInt(its.size());
+      out.writeLong(key.issue()).writeInt(its.size());
       its.forEach((client, count) -> client.write(out.writeLong(count)));
     });
   }

@@ -156,31 +156,44 @@ public final class Readiness {
     long sinceMillis = Math.min(row.askedMillis(), allocator.doubtMillis(row));
     long answerMillis =
         row.claim() == Claim.KEPT ? row.askedMillis() + allocator.answerMillis() : 0;
-    return Math.max(Math.max(sinceMillis + patienceMillis(), answerMillis), excusedMillis(row));
+    return Math.max(Math.max(sinceMillis + patienceMillis(), answerMillis), excusedMillis(row, givesWayMillis(row)));
   }
 
   /** Whether a venue would refund its securities until a record time has been recorded. */
   private boolean awaitsARecord(InstructionRow row) {
+    return isBarred(row, context.nowMillis() + context.ladder().furthestCutoffMillis());
+  }
+
+  /** A cut-off in the past is barred if a record has been taken since. */
+  private boolean isBarred(InstructionRow row, long cutoffMillis) {
     RecordDates dates = context.recordDates();
-    if (!dates.hasAny()) {
-      return false;
-    }
-    long cutoffMillis = context.nowMillis() + context.ladder().furthestCutoffMillis();
-    return Stream.of(OUT, IN)
+    return dates.hasAny() && Stream.of(OUT, IN)
         .anyMatch(leg ->
             row.has(leg)
                 && row.tree(leg) == Tree.SECURITIES
                 && !dates.admits(row.asset(leg), cutoffMillis));
   }
 
+  /** A record time hides an absent counterparty too, so that wait lets no other expire. */
+  private long givesWayMillis(InstructionRow row) {
+    long latelyMillis = context.nowMillis() - restMillis() - context.ladder().furthestCutoffMillis();
+    return row.stalledMillis() != 0 && (awaitsARecord(row) || isBarred(row, latelyMillis))
+        ? allocator.givesWayMillis(row)
+        : Timers.NEVER;
+  }
+
+  /** A counterparty may rest that long after a stall. */
+  private long restMillis() {
+    return Backoff.LONGEST_MILLIS + 2 * marginMillis();
+  }
+
   /** Until when a record time, or a queue or a stall on its route, may be why it has no answer. */
-  private long excusedMillis(InstructionRow row) {
-    // A counterparty may rest that long after a stall.
-    long restMillis = Backoff.LONGEST_MILLIS + 2 * marginMillis();
+  private long excusedMillis(InstructionRow row, long givesWayMillis) {
+    long afterNotedMillis = Math.min(row.stalledMillis() + restMillis(), givesWayMillis);
     if (!isWatched(row)) {
-      return row.priority() > 0 && row.stalledMillis() != 0 ? row.stalledMillis() + restMillis : 0;
+      return row.priority() > 0 && row.stalledMillis() != 0 ? afterNotedMillis : 0;
     }
-    long afterStallMillis = Math.max(row.stalledMillis(), stalledMillis(row)) + restMillis;
+    long afterStallMillis = Math.max(afterNotedMillis, stalledMillis(row) + restMillis());
     long lagMillis =
         row.scope().isInternal()
             ? lag.inHouse().millis(row.scope().stepsUp())
@@ -206,7 +219,7 @@ public final class Readiness {
   private long look(InstructionRow row) {
     if (isWatched(row) && row.lookMillis() != 0 && row.lookMillis() <= context.nowMillis()) {
       row.noteStall(stalledMillis(row));
-      long untilMillis = Math.max(row.askedMillis() + patienceMillis(), excusedMillis(row));
+      long untilMillis = Math.max(row.askedMillis() + patienceMillis(), excusedMillis(row, Timers.NEVER));
       long millis = Math.min(untilMillis - context.nowMillis(), MARGINS_A_LOOK * marginMillis());
       row.setLook(0);
       if (millis > 0) {

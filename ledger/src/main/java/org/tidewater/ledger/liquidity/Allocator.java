@@ -244,6 +244,29 @@ public final class Allocator {
     }
   }
 
+  /**
+   * Until when it can keep its stake and let no affordable one of a lower priority expire. It does
+   * not take back what such a one has been given.
+   */
+  public long givesWayMillis(Claimant one) {
+    long millis = Timers.NEVER;
+    ResolvedLeg stake = one.stake(book);
+    for (int share = 0; share < stake.shares(); share++) {
+      Line line = lines.find(stake, share);
+      if (line == null) {
+        continue;
+      }
+      long reserved = line.reservedAbove(-1);
+      if (one.claim() == Claim.NONE
+          && reserved > line.reservedAbove(one.priority() - 1)
+          && stake.units(share) > line.available() - reserved) {
+        return 0;
+      }
+      millis = Math.min(millis, review.turns.urgentMillis(line, one.number(), one.priority() - 1));
+    }
+    return millis;
+  }
+
   /** A reservation gives way to others while its holder cannot start. */
   public void setAside(Claimant one) {
     if (one.claim() == Claim.RESERVED) {

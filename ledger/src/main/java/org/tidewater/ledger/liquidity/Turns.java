@@ -106,13 +106,18 @@ record Turns(Context context, Book book, Claimants claimants, Lines lines) {
 
   /** When the first that it keeps from funds has only the time left that it needs to settle. */
   private long urgentMillis(Line line, Turn turn) {
+    return urgentMillis(line, turn.number(), turn.priority());
+  }
+
+  /** The same for any holder that keeps waiters of up to this priority from funds. */
+  long urgentMillis(Line line, long holder, int priority) {
     Ladder ladder = context.ladder();
     long millis = Timers.NEVER;
     for (Entry head = line.firstHead(); head != null; head = line.headAfter(head)) {
       Entry rival = line.mostUrgent(head, line.available());
       if (rival != null
-          && rival.number != turn.number()
-          && Line.priorityOfWaiter(rival) <= turn.priority()) {
+          && rival.number != holder
+          && Line.priorityOfWaiter(rival) <= priority) {
         Claimant one = claimants.at(rival.slot);
         millis =
             Math.min(

@@ -129,7 +129,7 @@ public final class Partials {
     if (dueMillis(row) <= context.nowMillis() && mayOfferNow(row)) {
       dues.restate(row, () -> naming.offerParts(row, leastPartOf(row)));
     }
-    if (!awaitsFirstPart(row) || !couldFinishPaying(row)) {
+    if (!row.isDivided() || row.isInParts() || stepOf(row) == 0) {
       return false;
     }
     // Rule 1: the first part waits until the whole has no record left.
@@ -139,8 +139,7 @@ public final class Partials {
 
   /** When one that waits should be reviewed, or {@link Timers#NEVER}. */
   public long nextLookMillis(InstructionRow row) {
-    long dueMillis =
-        awaitsFirstPart(row) && row.claim() == Claim.WAITING ? row.joinedMillis() : dueMillis(row);
+    long dueMillis = dueMillis(row);
     long nowMillis = context.nowMillis();
     if (dueMillis > nowMillis) {
       return dueMillis;
@@ -148,10 +147,6 @@ public final class Partials {
     long spanMillis = Math.min(nowMillis - dueMillis, row.deadline().epochMillis() - nowMillis);
     return nowMillis
         + Math.clamp(spanMillis / LOOKS_A_WAIT, SOONEST_LOOK_MILLIS, LATEST_LOOK_MILLIS);
-  }
-
-  private static boolean awaitsFirstPart(InstructionRow row) {
-    return row.isDivided() && !row.isInParts() && stepOf(row) != 0;
   }
 
   /**
@@ -210,21 +205,20 @@ public final class Partials {
         && !row.isBlocked()
         && row.claim() != Claim.PAUSED
         && naming.mayOfferParts(row)
-        && context.memory().hasRoomForAccount();
+        && context.memory().hasRoomForAccount()
+        && (row.securities() == OUT || couldFinishPaying(row));
   }
 
   /**
    * A hopeless purchase would otherwise drain the cash that its account works with. The balance
-   * counts as the most that pays for as many parts, so that no finer figure shows.
+   * counts as the most that pays for as many parts, so that no finer figure shows. An offer binds,
+   * so one that offers first must go by its own least part.
    */
   private boolean couldFinishPaying(InstructionRow row) {
-    if (row.securities() == OUT) {
-      return true;
-    }
     Account account = book.account(row.firstAccount(OUT));
     long balance = account.balance(row.asset(OUT));
     long quantity = row.units(row.securities());
-    long step = stepOf(row);
+    long step = Math.max(leastPartOf(row).amount().units(), unitsOf(row.division().theirs(), row));
     long upTo = 0;
     long cost = 0;
     while (cost <= balance && upTo < quantity) {
