@@ -18,10 +18,12 @@ When the depository publishes a calendar, it announces again each action whose r
 
 The terms do not say whether a date or a time was given, and storing that would have changed the notice. So a time that was typed to equal the cut-off moves too. A record date that becomes a holiday does not move, and nor does a payment date.
 
+Market claims were kept under the record time, so a move lost those whose outcomes were gone (a tester's script, `claims3/moved-cut-off-drops-claims`). Only an action with an ex-date has claims before its record time. Those are now kept under its ex-date, security and rate, which no move changes.
+
 ## Cost
 
 One more notice for each such action.
 
 ## Test
 
-`RecordDateTest`.
+`RecordDateTest`, and `MarketClaimTest.aClaimOutlastsItsOutcomeAndAChangeOfTheRecordDatesCutOff`.

@@ -24,6 +24,8 @@ Take a seller that can fund just one part of each trade, and a buyer that is fun
 | Let a block answer the offer, and then start no part | The seller has moved to the parts' hashes, so the block could never settle |
 | Show `parts` only once one has settled | The script would pass. The seller's own ledger would still know, and its desk need only fund one part |
 
+A seller need not even fund a part, since the answer to its offer shows.
+
 The fix is to let a block go in parts, pro rata. That is a new feature, and changes reallocation and the claims after a loss. Until then an institution can cover its blocks by marking other trades `whole`.
 
 ## Test

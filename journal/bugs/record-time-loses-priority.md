@@ -16,10 +16,12 @@ The depository refunds locks for about ten seconds before a record time. The par
 
 While its own register would not admit an attempt, a party counts that as a stall of its route.
 
+That also excused an absent seller, and funded purchases of another security expired behind it (a tester's script, `claims3/absent-seller-holds-cash-at-record`). So the wait now gives way to an affordable instruction that would otherwise expire, as saving up does.
+
 ## Test
 
-`ExcusedWaitTest.aPurchaseKeepsItsCashWhileItWaitsForARecordTime`.
+`ExcusedWaitTest.aPurchaseKeepsItsCashWhileItWaitsForARecordTime` and `butNotFromAnAffordableOneThatWouldExpire`.
 
 ## Cost
 
-One whose counterparty really is absent keeps its funds until about 4 s after the record.
+One whose counterparty really is absent keeps its funds until about 4 s after the record. One whose counterparty is ready can lose them to a lower priority that is about to expire, since the two look alike.

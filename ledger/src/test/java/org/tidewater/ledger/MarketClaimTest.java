@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
@@ -25,6 +26,7 @@ import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.view.MarketClaim;
+import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Amount;
@@ -181,6 +183,40 @@ class MarketClaimTest extends NamedDesks {
     closeAt(86_060);
 
     assertOwed(false, -37);
+  }
+
+  @Test
+  @ExpectedToFail(value = "late-notice-gives-one-sided-claim", withExceptions = AssertionError.class)
+  void aBuyerThatHasNotHeardOfTheActionLeavesItsSellerNoFalseClaim() {
+    net.tamper =
+        hop -> hop.message() instanceof Message.Notice && hop.to().equals("beta") ? new Message.Pong(0) : hop.message();
+    announce(0);
+    Handle sale = sale().send();
+    passRecordTime();
+    Handle purchase = purchase().send();
+    talkLater();
+
+    assertAll(Status.SETTLED, sale, purchase);
+    assertThat(claims("alpha")).allMatch(MarketClaim::isInDoubt);
+  }
+
+  @Test
+  @ExpectedToFail(value = "funded-trade-still-goes-in-parts", withExceptions = AssertionError.class)
+  void aFundedTradeThatWaitsForARecordTimeStaysWhole() {
+    for (String ledger : List.of("alpha", "beta")) {
+      net.apply(ledger, new Command.SetPartials(Subtree.WHOLE, true, Revision.ANY));
+    }
+    announce(0);
+    Handle sale = sale().shares(1_600).leastPart(100).send();
+    Handle purchase = purchase().shares(1_600).leastPart(100).held().send();
+    net.pass(5_000);
+    net.fund("alpha", SHARE, 600);
+    net.pass(recordMillis - 5_000 - net.nowMillis);
+    hold(purchase, false);
+    net.pass(20_000);
+
+    assertAll(Status.SETTLED, sale, purchase);
+    assertThat(purchase.now().parts()).isNull();
   }
 
   private void closeAt(int second) {
