@@ -27,3 +27,5 @@ Five bytes in an amendment that names the number. The command `amend` and the Ja
 ## Test
 
 `ConsoleAmendTest.aNewSecuritiesAccountDoesNotUndoAColleaguesCashAccount` and the two after it, `untickingNeverInPartsTakesItOff`, `AmendmentsTest.oneThatNamesAnEarlierReallocationIsRefused` and `ConsoleFormsTest.aRuleThatCouldNotBeReadIsNotReplacedByTheEmptyForm`.
+
+`KnownAccountIssuesTest.anAmendmentThatAReallocationOvertookDoesNotUndoIt` shows what is still open, and is expected to fail.

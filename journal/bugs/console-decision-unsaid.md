@@ -23,3 +23,5 @@ One read of that record every two seconds while a step waits.
 ## Test
 
 `ConsoleDividendsTest.theFormSaysWhatASecondOperatorDecided`.
+
+`KnownDividendIssuesTest.aRejectedStepThatIsSentAgainDoesNotWaitAgain` shows what is still open, and is expected to fail.

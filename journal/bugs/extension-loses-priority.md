@@ -10,4 +10,8 @@ With 20,000 dated instructions between two rivals, the older one of priority 0 s
 
 ## Why it is open
 
-No fix has been built. Waking rows with a priority first would not order two priorities. Giving all one time, and starting none until the sweep has ended, needs a stored field and holds up other timers. Only the script shows it.
+No fix has been built. Waking rows with a priority first would not order two priorities. Giving all one time, and starting none until the sweep has ended, needs a stored field and holds up other timers.
+
+## Test
+
+`ExtensionPriorityTest.evenIfThousandsOfDatedInstructionsCameBetweenTheTwo` is expected to fail.

@@ -21,3 +21,5 @@ The depository and an institution may have no other witness than the child, so t
 ## Test
 
 `CloseChildTest.evenIfThatBackupIsFromBeforeItsLastDividend` and the test after it, and `DividendRebuildTest.aChildThatWasCreditedInItsAbsenceIsPaidOnceWhenItReturns`.
+
+`KnownDividendIssuesTest.aRebuiltDepositoryFinishesADividendWithoutAChildThatHasLeft` shows what is still open, and is expected to fail.

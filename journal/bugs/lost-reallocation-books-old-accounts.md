@@ -27,3 +27,5 @@ Four bytes in the posting of a reallocated debit, and one test of a bit for each
 ## Test
 
 `RebuildReallocationTest`, and `PartsAfterLossTest.partsThatFollowedALostReallocationWaitForItsClaim`.
+
+`KnownAccountIssuesTest.aClaimOfAReceiptsFirstVersionDoesNotCreditItsOldAccount` shows what is still open, and is expected to fail.

@@ -25,3 +25,5 @@ One more record in the history for each such request.
 ## Test
 
 `IsoLinkTest.aReleaseThatWasMadeBeforeAHoldDoesNotLiftIt`.
+
+`KnownIsoIssuesTest.aReleaseWithNoCreationTimeDoesNotLiftTheHoldThatOvertookIt` shows what is still open, and is expected to fail.

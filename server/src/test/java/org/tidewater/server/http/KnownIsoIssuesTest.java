@@ -1,0 +1,43 @@
+package org.tidewater.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.tidewater.server.http.ApiRig.OPERATOR;
+
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.tidewater.api.json.InstructionRequest;
+
+/** Open bugs of the ISO 20022 link. Each test asserts what ought to happen. */
+class KnownIsoIssuesTest extends WithClient {
+  @Test
+  @ExpectedToFail(value = "overtaken-release-lifts-hold", withExceptions = AssertionError.class)
+  void aReleaseWithNoCreationTimeDoesNotLiftTheHoldThatOvertookIt() throws Exception {
+    Instant deadline = Instant.now().plusSeconds(600);
+    client.instruct(InstructionRequest.receive("in", deadline).leg(SHARES, 1, "a").build()).join();
+    assertThat(send(IsoRequests.hold("m-1", "in", "a", true))).contains("<Cmpltd");
+    String heldUp = IsoRequests.hold("m-2", "in", "a", false);
+    assertThat(send(IsoRequests.hold("m-3", "in", "a", true))).contains("<Cmpltd");
+
+    send(heldUp);
+
+    assertThat(client.lookUp("in").join().held()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(value = "other-trade-id-passes-as-copy", withExceptions = AssertionError.class)
+  void anInstructionWithAnotherTradeIdIsNoCopy() throws Exception {
+    String first =
+        IsoRequests.receipt("in", LocalDate.now(ZoneOffset.UTC).plusDays(2).toString())
+            .replace("<TradDtls>", "<TradDtls><TradId>trade-1</TradId>");
+    assertThat(send(first)).contains("<AckdAccptd", "trade-1");
+
+    assertThat(send(first.replace("trade-1", "trade-2"))).contains("<Rjctd");
+  }
+
+  private String send(String request) throws Exception {
+    return rig.send(OPERATOR, "POST", "messages", request.split(" ", 2)[1]).body();
+  }
+}
