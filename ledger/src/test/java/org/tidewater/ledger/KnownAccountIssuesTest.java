@@ -40,7 +40,9 @@ import org.tidewater.protocol.value.Tag;
 /** Open bugs of reallocations and pools. Each test asserts what ought to happen. */
 class KnownAccountIssuesTest extends LostSpanFixture {
   @Test
-  @ExpectedToFail(value = "lost-reallocation-books-old-accounts", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "lost-reallocation-books-old-accounts",
+      withExceptions = AssertionError.class)
   void aClaimOfAReceiptsFirstVersionDoesNotCreditItsOldAccount() {
     Order.Settle receipt = Orders.receipt(Split.of(SHARE, new Amount(40), OTHER), deadline);
     Command.Instruct first = request("receipt", receipt);
@@ -60,7 +62,9 @@ class KnownAccountIssuesTest extends LostSpanFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "lost-reallocation-books-old-accounts", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "lost-reallocation-books-old-accounts",
+      withExceptions = AssertionError.class)
   void norDoesThatOfATradeWhoseParentWasLostToo() {
     Order.Settle purchase = byName(Side.RECEIVE, OTHER, ID);
     Command.Instruct first = instruct("purchase", purchase);
@@ -82,7 +86,9 @@ class KnownAccountIssuesTest extends LostSpanFixture {
 
   /** It is sent as the Java client sends it, with no {@code seen_reallocation}. */
   @Test
-  @ExpectedToFail(value = "console-amend-undoes-reallocation", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "console-amend-undoes-reallocation",
+      withExceptions = AssertionError.class)
   void anAmendmentThatAReallocationOvertookDoesNotUndoIt() {
     Order.Settle purchase = byName(Side.RECEIVE, OTHER, ID);
     Command.Instruct first = instruct("purchase", purchase);

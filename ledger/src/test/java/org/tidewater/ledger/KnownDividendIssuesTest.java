@@ -39,7 +39,9 @@ class KnownDividendIssuesTest extends ActionFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "lost-move-is-forgotten-after-a-month", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "lost-move-is-forgotten-after-a-month",
+      withExceptions = AssertionError.class)
   void anAccountThatALostMoveEmptiedIsNotPaidAMonthLater() {
     move("alpha", MAIN, OTHER, SHARE, 100);
     rebuild("alpha");
@@ -98,7 +100,8 @@ class KnownDividendIssuesTest extends ActionFixture {
     long cutOffMillis = day * SettlementDate.DAY_MILLIS + 1_000L * cutOffSecond;
     BusinessCalendar usual = BusinessCalendar.ALWAYS_OPEN;
     var hours = new BusinessCalendar.Hours(0, cutOffSecond, cutOffSecond, cutOffSecond);
-    publish(new BusinessCalendar(usual.zone(), usual.offsets(), usual.weekdays(), List.of(), hours));
+    publish(
+        new BusinessCalendar(usual.zone(), usual.offsets(), usual.weekdays(), List.of(), hours));
     var terms =
         new ActionTerms(
             ID, ActionTerms.Type.DIVIDEND, SHARE, EURO, 1, 1, cutOffMillis, cutOffMillis, 0);

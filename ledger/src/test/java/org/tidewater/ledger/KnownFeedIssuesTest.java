@@ -34,7 +34,9 @@ class KnownFeedIssuesTest extends NamedDesks {
 
   /** The ISO 20022 message is written from the change alone, so equal changes give one message. */
   @Test
-  @ExpectedToFail(value = "withdrawn-allegement-reads-as-answered", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "withdrawn-allegement-reads-as-answered",
+      withExceptions = AssertionError.class)
   void aWithdrawnAllegementIsToldOtherwiseThanAnAnsweredOne() {
     Change answered = new KnownFeedIssuesTest().endOfAnAllegement(true);
     Change withdrawn = endOfAnAllegement(false);
