@@ -25,12 +25,12 @@ import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.view.MarketClaim;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Amount;
-import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
@@ -50,8 +50,7 @@ class MarketClaimTest extends NamedDesks {
   private Result announce(int exDay, long millis) {
     net.apply("M", new Command.SealKey(net.drawSecret()));
     var terms =
-        new ActionTerms(
-            ID, ActionTerms.Type.DIVIDEND, SHARE, EURO, 37, 10, millis, millis, exDay);
+        new ActionTerms(ID, ActionTerms.Type.DIVIDEND, SHARE, EURO, 37, 10, millis, millis, exDay);
     LedgerName payer = net.ledgers.get("cust1").config().name();
     Result result = net.apply("M", new CorporateAction.Announce(terms, payer));
     net.run();
@@ -186,10 +185,15 @@ class MarketClaimTest extends NamedDesks {
   }
 
   @Test
-  @ExpectedToFail(value = "late-notice-gives-one-sided-claim", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "late-notice-gives-one-sided-claim",
+      withExceptions = AssertionError.class)
   void aBuyerThatHasNotHeardOfTheActionLeavesItsSellerNoFalseClaim() {
     net.tamper =
-        hop -> hop.message() instanceof Message.Notice && hop.to().equals("beta") ? new Message.Pong(0) : hop.message();
+        hop ->
+            hop.message() instanceof Message.Notice && hop.to().equals("beta")
+                ? new Message.Pong(0)
+                : hop.message();
     announce(0);
     Handle sale = sale().send();
     passRecordTime();

@@ -23,7 +23,6 @@ import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.PartRule;
 import org.tidewater.ledger.command.Reallocation;
 import org.tidewater.ledger.command.Refusal;
-import org.tidewater.ledger.command.Reallocation;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Split;

@@ -19,8 +19,8 @@ import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.value.Card;
 import org.tidewater.protocol.value.LedgerName;
-import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.value.PartyName;
+import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
 import org.tidewater.protocol.wire.Sha256;
@@ -155,10 +155,16 @@ public record Subject(int kind, String owner, String text) {
    * until it has come, and only an action with an ex-date has claims by then.
    */
   public static long issueOf(ActionTerms action) {
-    int pays = Objects.hash(action.security().packed(), action.currency().packed(), action.numerator(), action.denominator());
+    int pays =
+        Objects.hash(
+            action.security().packed(),
+            action.currency().packed(),
+            action.numerator(),
+            action.denominator());
     return action.exDay() == 0
         ? action.recordMillis()
-        : action.exDay() * SettlementDate.DAY_MILLIS + Math.floorMod(pays, SettlementDate.DAY_MILLIS);
+        : action.exDay() * SettlementDate.DAY_MILLIS
+            + Math.floorMod(pays, SettlementDate.DAY_MILLIS);
   }
 
   public static Subject child(LedgerName child) {

@@ -156,7 +156,9 @@ public final class MarketClaims {
       isDone |= row.instruction().finishedMillis() < lateFromMillis;
       actionsOf(row.instruction()).stream()
           .filter(one -> lateActions.contains(one.id()))
-          .filter(one -> of(row.client(), row.instruction()).stream().noneMatch(listed -> listed.action().equals(one.id())))
+          .filter(one ->
+              of(row.client(), row.instruction()).stream()
+                  .noneMatch(listed -> listed.action().equals(one.id())))
           .forEach(one -> judge(one, row.client(), row.instruction()));
     }
     if (isDone) {

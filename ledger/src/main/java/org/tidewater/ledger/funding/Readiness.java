@@ -156,7 +156,9 @@ public final class Readiness {
     long sinceMillis = Math.min(row.askedMillis(), allocator.doubtMillis(row));
     long answerMillis =
         row.claim() == Claim.KEPT ? row.askedMillis() + allocator.answerMillis() : 0;
-    return Math.max(Math.max(sinceMillis + patienceMillis(), answerMillis), excusedMillis(row, givesWayMillis(row)));
+    return Math.max(
+        Math.max(sinceMillis + patienceMillis(), answerMillis),
+        excusedMillis(row, givesWayMillis(row)));
   }
 
   /** Whether a venue would refund its securities until a record time has been recorded. */
@@ -167,16 +169,18 @@ public final class Readiness {
   /** A cut-off in the past is barred if a record has been taken since. */
   private boolean isBarred(InstructionRow row, long cutoffMillis) {
     RecordDates dates = context.recordDates();
-    return dates.hasAny() && Stream.of(OUT, IN)
-        .anyMatch(leg ->
-            row.has(leg)
-                && row.tree(leg) == Tree.SECURITIES
-                && !dates.admits(row.asset(leg), cutoffMillis));
+    return dates.hasAny()
+        && Stream.of(OUT, IN)
+            .anyMatch(leg ->
+                row.has(leg)
+                    && row.tree(leg) == Tree.SECURITIES
+                    && !dates.admits(row.asset(leg), cutoffMillis));
   }
 
   /** A record time hides an absent counterparty too, so that wait lets no other expire. */
   private long givesWayMillis(InstructionRow row) {
-    long latelyMillis = context.nowMillis() - restMillis() - context.ladder().furthestCutoffMillis();
+    long latelyMillis =
+        context.nowMillis() - restMillis() - context.ladder().furthestCutoffMillis();
     return row.stalledMillis() != 0 && (awaitsARecord(row) || isBarred(row, latelyMillis))
         ? allocator.givesWayMillis(row)
         : Timers.NEVER;
@@ -219,7 +223,8 @@ public final class Readiness {
   private long look(InstructionRow row) {
     if (isWatched(row) && row.lookMillis() != 0 && row.lookMillis() <= context.nowMillis()) {
       row.noteStall(stalledMillis(row));
-      long untilMillis = Math.max(row.askedMillis() + patienceMillis(), excusedMillis(row, Timers.NEVER));
+      long untilMillis =
+          Math.max(row.askedMillis() + patienceMillis(), excusedMillis(row, Timers.NEVER));
       long millis = Math.min(untilMillis - context.nowMillis(), MARGINS_A_LOOK * marginMillis());
       row.setLook(0);
       if (millis > 0) {

@@ -115,9 +115,7 @@ record Turns(Context context, Book book, Claimants claimants, Lines lines) {
     long millis = Timers.NEVER;
     for (Entry head = line.firstHead(); head != null; head = line.headAfter(head)) {
       Entry rival = line.mostUrgent(head, line.available());
-      if (rival != null
-          && rival.number != holder
-          && Line.priorityOfWaiter(rival) <= priority) {
+      if (rival != null && rival.number != holder && Line.priorityOfWaiter(rival) <= priority) {
         Claimant one = claimants.at(rival.slot);
         millis =
             Math.min(

@@ -9,8 +9,8 @@ import org.tidewater.ledger.LedgerReader;
 import org.tidewater.ledger.command.Instruction;
 import org.tidewater.ledger.command.Order;
 import org.tidewater.ledger.command.Reallocation;
-import org.tidewater.protocol.value.ReplyKey;
 import org.tidewater.protocol.value.Kind;
+import org.tidewater.protocol.value.ReplyKey;
 import org.tidewater.simulator.client.ClientHistory;
 import org.tidewater.simulator.client.SimulatedParty;
 import org.tidewater.simulator.layout.Cluster;
@@ -103,7 +103,10 @@ final class DurabilityJudge implements ClientHistory.Listener {
     Order.Settle routed = order.onRoute(Math.min(taken.level(), highest));
     ReplyKey key = taken.names().replyKey();
     boolean isUndatedSaleByTicket =
-        order.kind() == Kind.TRADE && order.holdsSecret() && order.byName() == null && !order.date().isStated();
+        order.kind() == Kind.TRADE
+            && order.holdsSecret()
+            && order.byName() == null
+            && !order.date().isStated();
     return isUndatedSaleByTicket && key != null && key.equals(ReplyKey.ofIssue(key.issuedMillis()))
         ? routed.named(order.names().reachedBy(key))
         : routed;
