@@ -92,7 +92,7 @@ class ReadsChangeNothingTest {
             new Command.Instruct(
                 CLIENT, new Reference("new"), sale.order(), new Secret(1, 2, 3, 4))),
         new Command.Instruct(CLIENT, new Reference("new"), sale.order(), new Secret(1, 2, 3, 4)),
-        new Premises(CLIENT, List.of(sale.reference()), List.of("digest")),
+        new Premises(CLIENT, List.of(sale.reference()), List.of("digest"), true),
         Pacer.Ahead.NOTHING);
   }
 

@@ -19,6 +19,7 @@ import org.tidewater.ledger.command.Reallocation;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
+import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.config.Limits;
@@ -79,7 +80,7 @@ class StatedTermsTest extends NamedDesks {
   void requestsThatRestOnAReadDoNothingOnceItsTermsOrIdsHaveChanged() {
     Handle sale = sale().held().send();
     Reference reference = sale.first.reference();
-    Premises premises = new Premises(CLIENT, List.of(reference), List.of("id"));
+    Premises premises = new Premises(CLIENT, List.of(reference), List.of("id"), true);
     Ledger books = net.ledgers.get("alpha");
     Command cancel = new Command.Cancel(CLIENT, reference);
     List<Runnable> changes =
@@ -101,6 +102,22 @@ class StatedTermsTest extends NamedDesks {
         net.nowMillis,
         List.of(new Command.Provided(premises, books.checksumOf(premises), 1), cancel));
     assertThat(sale.status()).isEqualTo(Status.CANCELLED);
+  }
+
+  @Test
+  void aChangeOfRulesStopsOnlyRequestsThatMayBeTurnedAway() {
+    Ledger books = net.ledgers.get("alpha");
+    Premises hold = new Premises(CLIENT, List.of(), List.of("id"), false);
+    Premises cancel = new Premises(CLIENT, List.of(), List.of("id"), true);
+    Command forHold = new Command.Provided(hold, books.checksumOf(hold), 0);
+    Command forCancel = new Command.Provided(cancel, books.checksumOf(cancel), 0);
+
+    net.apply("alpha", new Command.RequireTotals(true, Revision.ANY));
+
+    assertThat(net.apply("alpha", forHold)).isEqualTo(Result.DONE);
+    assertThat(net.apply("alpha", forCancel))
+        .extracting("reason")
+        .isEqualTo(Refusal.GROUNDS_CHANGED);
   }
 
   @Test

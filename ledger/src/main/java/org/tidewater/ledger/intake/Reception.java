@@ -202,9 +202,8 @@ public final class Reception implements Clerk {
     return GROUNDS_CHANGED;
   }
 
-  /** It covers the {@link #grounds} too, so no {@link Command.TurnedAway} behind it fails alone. */
   public int checksumOf(Premises premises) {
-    ByteWriter out = new ByteWriter().writeInt(grounds());
+    ByteWriter out = new ByteWriter().writeInt(premises.withGrounds() ? grounds() : 0);
     for (Reference reference : premises.references()) {
       out.writeNullable(
           lookUpBriefly(premises.client(), reference),

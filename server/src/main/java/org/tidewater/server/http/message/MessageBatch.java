@@ -112,7 +112,8 @@ final class MessageBatch {
         new Premises(
             caller.client(),
             requests.stream().map(MessageBatch::referenceOf).filter(Objects::nonNull).toList(),
-            MessageIds.digestsOf(requests));
+            MessageIds.digestsOf(requests),
+            requests.stream().anyMatch(MessageIds::isCancel));
     List<ServiceAnswer> answers = null;
     while (answers == null) {
       answers =

@@ -108,7 +108,7 @@ record MessageIds(ClientId client, long afterRefusal) {
         .toList();
   }
 
-  private static boolean isCancel(ServiceRequest request) {
+  static boolean isCancel(ServiceRequest request) {
     return request.asks() instanceof ServiceRequest.Cancel;
   }
 
