@@ -23,6 +23,9 @@ public record Premises(
 
   static Premises read(ByteReader in) {
     return new Premises(
-        ClientId.read(in), in.readList(Reference::read), in.readList(ByteReader::readString), in.readBoolean());
+        ClientId.read(in),
+        in.readList(Reference::read),
+        in.readList(ByteReader::readString),
+        in.readBoolean());
   }
 }
