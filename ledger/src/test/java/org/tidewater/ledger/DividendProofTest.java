@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.Protecting;
@@ -23,6 +24,7 @@ import org.tidewater.ledger.view.ActionView.Wait;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.ActionStage;
 import org.tidewater.protocol.value.ActionTerms;
+import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Seal;
 import org.tidewater.protocol.value.SettlementDate;
@@ -140,6 +142,29 @@ class DividendProofTest extends ActionFixture {
 
     net.apply("cust1", new CorporateAction.Confirm(ID, Revision.ANY));
     assertThat(net.apply("cust1", close)).isEqualTo(Result.DONE);
+  }
+
+  @Test
+  void aCustodianPaysNoChildByConfirmedPositionsThatDoNotAddUp() {
+    announce();
+    rebuild("cust1");
+    passRecordTime();
+    correctAlphaAndConfirm(0);
+    payAndWait();
+    assertThat(view("cust1").waitsFor()).isEqualTo(Wait.CORRECTION);
+
+    correctAlphaAndConfirm(100);
+    net.apply("cust1", new Command.Restrict(null, false, Revision.ANY, true));
+    net.pass(30_000);
+    assertThat(dividends()).isEqualTo(Map.of("alpha main", 370L));
+  }
+
+  private void correctAlphaAndConfirm(long position) {
+    AccountPath alpha = AccountPath.omnibusOf(new LedgerName("alpha"));
+    var correction = new CorporateAction.Correct(ID, alpha, new Amount(position), Revision.ANY);
+    assertThat(net.apply("cust1", correction)).isEqualTo(Result.DONE);
+    assertThat(net.apply("cust1", new CorporateAction.Confirm(ID, Revision.ANY)))
+        .isEqualTo(Result.DONE);
   }
 
   private void assertHeld() {

@@ -8,10 +8,14 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
+import org.tidewater.ledger.view.ActionView.Wait;
+import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.SettlementDate;
 
@@ -58,6 +62,50 @@ class RecordDateTest extends ActionFixture {
     net.pass(30_000);
     assertThat(view("M").terms()).isEqualTo(at(recordMillis));
     assertThat(dividends()).isEqualTo(Map.of("alpha main", 90L, "beta main", 10L));
+    assertAllPaid();
+  }
+
+  @Test
+  void oneThatLosesItBeforeTheRecordTakesItBackAndAwaitsItsOperator() {
+    extendAndTrade();
+    rebuildAndPayByTheRecordAt(firstMillis + 30_000);
+
+    assertThat(dividends()).isEqualTo(Map.of("alpha main", 90L, "beta main", 10L));
+  }
+
+  @Test
+  void soDoesOneThatLosesAnEarlierCutOff() {
+    closeAt(firstMillis - 10_000);
+    rebuildAndPayByTheRecordAt(firstMillis - 10_000);
+
+    assertThat(dividends()).isEqualTo(Map.of("alpha main", 100L));
+  }
+
+  @Test
+  @ExpectedToFail(value = "retracted-extension-pays-early", withExceptions = AssertionError.class)
+  void anExtensionThatIsTakenBackLeavesTheAnnouncedPaymentTime() {
+    ActionId id = ActionId.of("DIV-2");
+    var terms =
+        new ActionTerms(
+            id, ActionTerms.Type.DIVIDEND, SHARE, EURO, 1, 1, firstMillis, firstMillis + 10_000, 0);
+    announce(terms);
+    closeAt(firstMillis + 30_000);
+    closeAt(firstMillis);
+
+    assertThat(net.ledgers.get("M").corporateActions().find(id).terms()).isEqualTo(terms);
+  }
+
+  private void rebuildAndPayByTheRecordAt(long millis) {
+    rebuild("M");
+    net.apply("M", new Command.Restrict(null, false, Revision.ANY, true));
+    assertThat(view("M").terms()).isEqualTo(at(millis));
+    recordMillis = millis;
+    payAndWait();
+    assertThat(view("M").waitsFor()).isEqualTo(Wait.CONFIRMATION);
+    assertThat(dividends()).isEmpty();
+
+    net.apply("M", new CorporateAction.Confirm(ID, Revision.ANY));
+    net.pass(30_000);
     assertAllPaid();
   }
 

@@ -49,7 +49,9 @@ record Certainty(Context context, Book book, Rebuild rebuild, Notices notices, T
   @Nullable Wait ofChild(Distribution one, Link child) {
     long position = one.positions().of(book.omnibusOf(child.neighbour()));
     if (position == 0 && rebuild.isGone(child.neighbour())) {
-      return one.doubtsSettlements() ? Wait.CONFIRMATION : null;
+      return one.doubtsSettlements()
+          ? Wait.CONFIRMATION
+          : isWronglyConfirmed(one) ? Wait.CORRECTION : null;
     } else if (!isReached(child, position) && !(one.isConfirmed && mayBePaidUnheard(child))) {
       return Wait.CHILD;
     } else if (rebuild.mayLackLegOf(child.neighbour(), one.terms().security())) {
@@ -57,11 +59,18 @@ record Certainty(Context context, Book book, Rebuild rebuild, Notices notices, T
     } else if (one.doubtsSettlements()
         || (!one.isConfirmed && rebuild.mayLackLegWithAnAbsentChild(child.neighbour()))) {
       return Wait.CONFIRMATION;
-    } else if (position < 0 || one.terms().proceedsOf(position) > till.left(one)) {
+    } else if (position < 0
+        || one.terms().proceedsOf(position) > till.left(one)
+        || isWronglyConfirmed(one)) {
       return Wait.CORRECTION;
     }
     // A fund's position follows from internal trades, which may be lost as moves are.
     return isInstitution() && one.pass == Distribution.Pass.TO_COME ? ofAccounts(one) : null;
+  }
+
+  /** Nothing says which position is wrong, and a child that has been told cannot be corrected. */
+  private boolean isWronglyConfirmed(Distribution one) {
+    return one.isConfirmed && !addsUp(one);
   }
 
   private boolean isReached(Link child, long position) {

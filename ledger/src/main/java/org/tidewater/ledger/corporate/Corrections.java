@@ -70,7 +70,8 @@ record Corrections(Book book, Register register, Payout payout, Certainty certai
     register.change(
         one,
         () -> one.positions().correct(book.get(request.account()), request.position().units()));
-    one.doubt(Distribution.Doubt.MOVES);
+    one.doubt(
+        request.account().isOmnibus() ? Distribution.Doubt.SETTLEMENTS : Distribution.Doubt.MOVES);
     one.revision = one.revision.next();
   }
 

@@ -38,7 +38,7 @@ final class Distribution {
     NONE,
     /** Moves may lie on the wrong side of the record time, or be lost. */
     MOVES,
-    /** So may settlements, since they were booked before the announcement was heard. */
+    /** So may settlements, and with them the position of any child. */
     SETTLEMENTS
   }
 

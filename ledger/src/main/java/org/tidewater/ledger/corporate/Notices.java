@@ -73,7 +73,9 @@ final class Notices {
   /** Takes the depository's word, unless it is no news. {@code tells} is false in a rebuild. */
   @Nullable Distribution take(Message.Notice notice, boolean tells) {
     Distribution one = register.find(notice.terms().id());
-    if (one == null ? register.wasForgotten(notice.terms()) : !isNews(notice, one)) {
+    if (one != null && !tells && parent() == null && showsAnotherTime(notice, one)) {
+      return takeAnotherTime(notice, one);
+    } else if (one == null ? register.wasForgotten(notice.terms()) : !isNews(notice, one)) {
       return null;
     }
     if (one == null || !one.terms().equals(notice.terms()) || one.hasEnded()) {
@@ -86,6 +88,28 @@ final class Notices {
     if (tells) {
       tell(notice);
     }
+    return one;
+  }
+
+  private static boolean showsAnotherTime(Message.Notice notice, Distribution known) {
+    return known.stage() == ActionStage.ANNOUNCED
+        && notice.stage() == ActionStage.ANNOUNCED
+        && !known.terms().equals(notice.terms())
+        && (Depository.isMoved(known.terms(), notice.terms())
+            || Depository.isMoved(notice.terms(), known.terms()));
+  }
+
+  /**
+   * A depository that is being rebuilt has lost a change of the calendar, unless this child has
+   * missed one. No seal says which, so an operator must. Where children differ, the later time
+   * wins.
+   */
+  private Distribution takeAnotherTime(Message.Notice notice, Distribution known) {
+    if (known.doubtsSettlements() && notice.terms().recordMillis() < known.terms().recordMillis()) {
+      return known;
+    }
+    Distribution one = register.begin(notice);
+    one.doubt(Distribution.Doubt.SETTLEMENTS);
     return one;
   }
 
