@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
@@ -24,10 +25,14 @@ import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.view.MarketClaim;
+import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionTerms;
+import org.tidewater.protocol.value.Amount;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.SettlementDate;
 
@@ -39,10 +44,13 @@ class MarketClaimTest extends NamedDesks {
   private final long recordMillis = net.nowMillis + 25_000;
 
   private Result announce(int exDay) {
+    return announce(exDay, recordMillis);
+  }
+
+  private Result announce(int exDay, long millis) {
     net.apply("M", new Command.SealKey(net.drawSecret()));
     var terms =
-        new ActionTerms(
-            ID, ActionTerms.Type.DIVIDEND, SHARE, EURO, 37, 10, recordMillis, recordMillis, exDay);
+        new ActionTerms(ID, ActionTerms.Type.DIVIDEND, SHARE, EURO, 37, 10, millis, millis, exDay);
     LedgerName payer = net.ledgers.get("cust1").config().name();
     Result result = net.apply("M", new CorporateAction.Announce(terms, payer));
     net.run();
@@ -153,6 +161,75 @@ class MarketClaimTest extends NamedDesks {
     talk();
 
     assertOwed(false, -37);
+  }
+
+  @Test
+  void aClaimOutlastsItsOutcomeAndAChangeOfTheRecordDatesCutOff() {
+    closeAt(86_000);
+    announce(today, (today + 4) * SettlementDate.DAY_MILLIS + 86_000_000);
+    settle(sale(), purchase().with(draft -> draft.tradeDay = today));
+    assertOwed(false, -37);
+    AccountPath other = new AccountPath("other");
+    net.apply("beta", new Command.Open(other));
+    for (int day = 0; day < 3; day++) {
+      for (int move = 0; move < 3_000; move++) {
+        net.submit("beta", new Order.Move(TestNetwork.MAIN, other, new Leg(EURO, new Amount(1))));
+      }
+      net.acknowledgeAll();
+      net.pass(SettlementDate.DAY_MILLIS);
+    }
+
+    closeAt(86_060);
+
+    assertOwed(false, -37);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "late-notice-gives-one-sided-claim",
+      withExceptions = AssertionError.class)
+  void aBuyerThatHasNotHeardOfTheActionLeavesItsSellerNoFalseClaim() {
+    net.tamper =
+        hop ->
+            hop.message() instanceof Message.Notice && hop.to().equals("beta")
+                ? new Message.Pong(0)
+                : hop.message();
+    announce(0);
+    Handle sale = sale().send();
+    passRecordTime();
+    Handle purchase = purchase().send();
+    talkLater();
+
+    assertAll(Status.SETTLED, sale, purchase);
+    assertThat(claims("alpha")).allMatch(MarketClaim::isInDoubt);
+  }
+
+  @Test
+  @ExpectedToFail(value = "funded-trade-still-goes-in-parts", withExceptions = AssertionError.class)
+  void aFundedTradeThatWaitsForARecordTimeStaysWhole() {
+    for (String ledger : List.of("alpha", "beta")) {
+      net.apply(ledger, new Command.SetPartials(Subtree.WHOLE, true, Revision.ANY));
+    }
+    announce(0);
+    Handle sale = sale().shares(1_600).leastPart(100).send();
+    Handle purchase = purchase().shares(1_600).leastPart(100).held().send();
+    net.pass(5_000);
+    net.fund("alpha", SHARE, 600);
+    net.pass(recordMillis - 5_000 - net.nowMillis);
+    hold(purchase, false);
+    net.pass(20_000);
+
+    assertAll(Status.SETTLED, sale, purchase);
+    assertThat(purchase.now().parts()).isNull();
+  }
+
+  private void closeAt(int second) {
+    BusinessCalendar usual = BusinessCalendar.ALWAYS_OPEN;
+    var hours = new BusinessCalendar.Hours(0, second, second, second);
+    var calendar =
+        new BusinessCalendar(usual.zone(), usual.offsets(), usual.weekdays(), List.of(), hours);
+    assertThat(net.apply("M", new Command.Publish(calendar, Revision.ANY))).isEqualTo(Result.DONE);
+    talk();
   }
 
   @Test
