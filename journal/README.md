@@ -250,6 +250,7 @@ To begin, read [who decides a trade](who-decides-a-trade.md), [the keeper](keepe
 | [What the fixes of 0.5.0 cost](cost-of-0.5.md) | What do the fixes of 0.5.0 cost at the brief's burst? |
 | [The constants of 0.6.0](constants-of-0.6.md) | With which thresholds for overload, beats and leadership did it ship? |
 | [What 0.6.0 costs](cost-of-0.6.md) | Did its fixes slow the burst? |
+| [The cost of 0.7.0](cost-of-0.7.md) | What do its fixes cost a plain trade? |
 
 ## The checks
 
