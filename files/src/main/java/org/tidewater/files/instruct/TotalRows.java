@@ -93,7 +93,8 @@ final class TotalRows {
   }
 
   /** A spreadsheet's row of sums. */
-  private static Map<Total, String> sums(IntFunction<@Nullable Column> read, CsvRecord row, char separator) {
+  private static Map<Total, String> sums(
+      IntFunction<@Nullable Column> read, CsvRecord row, char separator) {
     Map<Total, String> sums = new EnumMap<>(Total.class);
     boolean hasLabel = false;
     for (int position = 0; position < row.getFieldCount(); position++) {
@@ -115,7 +116,9 @@ final class TotalRows {
     return hasLabel ? sums : Map.of();
   }
 
-  /** A sum that an unquoted comma has split would agree with rows that are split in the same way. */
+  /**
+   * A sum that an unquoted comma has split would agree with rows that are split in the same way.
+   */
   private static String runningOn(
       IntFunction<@Nullable Column> read, CsvRecord row, int position, char separator) {
     String figure = CsvRow.text(row, position);
