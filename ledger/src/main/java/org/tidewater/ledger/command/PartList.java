@@ -5,8 +5,8 @@ import static java.util.stream.Collectors.joining;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -119,14 +119,14 @@ public record PartList(String lines) {
                 .compareTo(part.quantity)
             != 0);
     // Those that share a cash account stay only if it can still pay for them all.
-    Map<String, Long> left = cash == null ? new HashMap<>() : unitsByAccount(cash);
+    Map<String, Long> left = cash == null ? new LinkedHashMap<>() : unitsByAccount(cash);
     same.forEach(part -> left.merge(part.cashAccount, -part.cashUnits, Long::sum));
     same.removeIf(part -> requireNonNull(left.get(part.cashAccount)) < 0);
-    return new HashSet<>(same);
+    return new LinkedHashSet<>(same);
   }
 
   private static Map<String, Long> unitsByAccount(Split leg) {
-    Map<String, Long> units = new HashMap<>();
+    Map<String, Long> units = new LinkedHashMap<>();
     leg.allocations().forEach(one -> units.put(one.account().value(), one.amount().units()));
     return units;
   }

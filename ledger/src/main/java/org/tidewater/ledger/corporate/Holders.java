@@ -2,7 +2,7 @@ package org.tidewater.ledger.corporate;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.tidewater.ledger.book.Account;
@@ -20,7 +20,7 @@ final class Holders {
 
   private final List<Distribution> served;
   private final Salt salt;
-  private final Map<Asset, List<Integer>> bySecurity = new HashMap<>();
+  private final Map<Asset, List<Integer>> bySecurity = new LinkedHashMap<>();
 
   /** From an account to the places in {@code served} of those that have saved its position. */
   private final Index saved = new Index();

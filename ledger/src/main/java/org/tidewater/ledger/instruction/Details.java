@@ -15,6 +15,7 @@ import org.tidewater.ledger.table.Damage;
  * @param stored its reference and order, from {@link StoredOrder}
  * @param checksum of {@code stored}
  * @param gives the accounts that pay, if there are several; likewise {@code gets}
+ * @param brief only for a block
  */
 @SuppressWarnings("ArrayRecordComponent") // Never changed or compared.
 public record Details(
@@ -24,6 +25,7 @@ public record Details(
     int checksum,
     @Nullable ResolvedLeg gives,
     @Nullable ResolvedLeg gets,
+    @Nullable BriefOrder brief,
     Extras extras) {
   /** What a usual instruction has none of. */
   record Extras(HoldState hold, @Nullable EarlierVersions earlier, Division division) {
@@ -33,8 +35,9 @@ public record Details(
   static Details of(
       Cause.Origin origin, byte[] stored, @Nullable ResolvedLeg gives, @Nullable ResolvedLeg gets) {
     int checksum = Damage.checksum(stored, 0, stored.length);
+    BriefOrder brief = gives == null && gets == null ? null : new BriefOrder();
     return new Details(
-        origin.client(), origin.sharedDepth(), stored, checksum, gives, gets, Extras.NONE);
+        origin.client(), origin.sharedDepth(), stored, checksum, gives, gets, brief, Extras.NONE);
   }
 
   @Override
@@ -58,7 +61,7 @@ public record Details(
   }
 
   Details giving(@Nullable ResolvedLeg other) {
-    return new Details(client, sharedDepth, stored, checksum, other, gets, extras);
+    return new Details(client, sharedDepth, stored, checksum, other, gets, brief, extras);
   }
 
   Details with(HoldState next) {
@@ -74,6 +77,6 @@ public record Details(
   }
 
   Details with(Extras next) {
-    return new Details(client, sharedDepth, stored, checksum, gives, gets, next);
+    return new Details(client, sharedDepth, stored, checksum, gives, gets, brief, next);
   }
 }

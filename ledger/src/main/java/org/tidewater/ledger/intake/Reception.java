@@ -102,7 +102,7 @@ public final class Reception implements Clerk {
     this.controls = controls;
     this.dispatch = dispatch;
     this.accessCheck = new AccessCheck(credentials, this::lookUpBriefly);
-    this.pools = new Pools(context, archive, days, oversight, this, references::lookUp);
+    this.pools = new Pools(context, archive, days::timed, oversight, this, references::lookUp);
   }
 
   public Result serve(Command.Request sent) {

@@ -20,7 +20,7 @@ import org.tidewater.ledger.command.Standing;
 import org.tidewater.ledger.command.Status;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.ledger.context.Context;
-import org.tidewater.ledger.instruction.BriefOrders;
+import org.tidewater.ledger.instruction.BriefOrder;
 import org.tidewater.ledger.instruction.HoldState;
 import org.tidewater.ledger.instruction.InstructionRow;
 import org.tidewater.ledger.instruction.Phase;
@@ -75,7 +75,6 @@ public final class InstructionViews {
   private final Days days;
   private final Naming naming;
   private final Revocations revocations;
-  private final BriefOrders orders = new BriefOrders();
 
   public InstructionViews(
       Context context,
@@ -162,7 +161,7 @@ public final class InstructionViews {
   }
 
   public Instruction of(InstructionRow row, Abridgement abridgement) {
-    Order.Settle order = orders.of(row, abridgement);
+    Order.Settle order = BriefOrder.of(row, abridgement);
     // An abridged block's accounts are not visited.
     Wait wait =
         order.weight() < row.weight()

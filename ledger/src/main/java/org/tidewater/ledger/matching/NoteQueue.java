@@ -1,5 +1,7 @@
 package org.tidewater.ledger.matching;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -101,13 +103,17 @@ final class NoteQueue {
         + count(pair, Lane.TICKETS, deadline.epochMillis());
   }
 
+  /** Every trade by name asks, so it makes no view and no stream. */
   private long count(int pair, Lane lane, long throughMillis) {
-    return counts
-        .subMap(new Place(pair, lane, 0, 0), true, new Place(pair, lane, throughMillis, 0), true)
-        .values()
-        .stream()
-        .limit(MOST_SPANS_COUNTED)
-        .mapToLong(Integer::longValue)
-        .sum();
+    Place last = new Place(pair, lane, throughMillis, 0);
+    Place span = counts.ceilingKey(new Place(pair, lane, 0, 0));
+    long total = 0;
+    for (int left = MOST_SPANS_COUNTED;
+        left > 0 && span != null && span.compareTo(last) <= 0;
+        left--) {
+      total += requireNonNull(counts.get(span));
+      span = counts.higherKey(span);
+    }
+    return total;
   }
 }

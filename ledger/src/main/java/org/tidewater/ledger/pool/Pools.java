@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.StoredRefusal;
 import org.tidewater.ledger.archive.Subject;
-import org.tidewater.ledger.calendar.Days;
 import org.tidewater.ledger.command.Abridgement;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
@@ -57,27 +55,32 @@ public final class Pools {
     @Nullable Instruction lookUp(ClientId client, Reference reference, Abridgement abridgement);
   }
 
+  /** Gives a new order the times that it would start with. */
+  public interface Timing {
+    Order.Settle timed(Order.Settle order, long nowMillis);
+  }
+
   private final Context context;
   private final Archive archive;
-  private final Days days;
+  private final Timing timing;
   private final Oversight oversight;
   private final Clerk clerk;
   private final Instructions instructions;
   private final PoolTable table = new PoolTable();
 
   /** Only during a run of copies within an entry, each of which would decode its whole block. */
-  private final Map<String, Instruction> blocksOfCopies = new HashMap<>();
+  private final Map<String, Instruction> blocksOfCopies = new LinkedHashMap<>();
 
   public Pools(
       Context context,
       Archive archive,
-      Days days,
+      Timing timing,
       Oversight oversight,
       Clerk clerk,
       Instructions instructions) {
     this.context = context;
     this.archive = archive;
-    this.days = days;
+    this.timing = timing;
     this.oversight = oversight;
     this.clerk = clerk;
     this.instructions = instructions;
@@ -262,7 +265,7 @@ public final class Pools {
   /** By the calendar as it is now. */
   private long endOf(Command.Instruct part, long begunMillis) {
     return Math.max(
-        days.timed(Pooling.orderOf(part), begunMillis).deadline().epochMillis(),
+        timing.timed(Pooling.orderOf(part), begunMillis).deadline().epochMillis(),
         begunMillis + LEAST_WAIT_MILLIS);
   }
 
