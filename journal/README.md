@@ -269,6 +269,7 @@ To begin, read [who decides a trade](who-decides-a-trade.md), [the keeper](keepe
 | [Checks changed for 0.5.0](checks-changed-for-0.5.md) | Which of the changed checks demand less than they did? |
 | [Checks that were changed for 0.6.0](checks-changed-for-0.6.md) | Is each replacement as strict as the check that it replaced? |
 | [The last checks of 0.6.0](last-checks-of-0.6.md) | Do the scripts of earlier bugs still pass, and does the archive work by itself? |
+| [Checks changed for 0.7.0](checks-changed-for-0.7.md) | Which are weaker, and which changes has nobody else read? |
 
 ## Bugs
 

@@ -14,3 +14,9 @@ Nothing finer is possible. An instruction that was taken under the first card an
 **Cost.** Trades with the last owner that were open at the upgrade must be instructed anew, and none can be until its card is added again.
 
 **Test.** `StoredCounterpartiesTest.aNameThatHasHadAnotherOwnerTakesNoOpenTradeToItsLast`.
+
+## What a second reading found
+
+The argument that no release can mend the books of 0.6.0 does not hold. They keep each counterparty's revoked keys, and the earlier owner in `revoked-owners`. So a migration could end a live name that has revoked keys when a revoked owner has no counterparty. That has not been built.
+
+By the code, `wasHandedOver` also passes over a revoked card of 0.4.0, whose owner is unknown.

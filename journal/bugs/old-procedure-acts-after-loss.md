@@ -13,3 +13,9 @@
 **Cost.** After a loss, an operator needs a new profile for some commands. They make one more read when the profile is old.
 
 **Test.** `RebuildRunbookTest.anOldBackupIsRebuiltAndItsSuspenseClaimedOrAllocated`.
+
+## What a second reading found
+
+The argument from equal bytes holds only during the steps. That `clear-alarms`, `suspense`, `correct` and `confirm` take an old profile months later is a choice.
+
+A tester's script, `console3/old-drain-reopens-old-profile`, also shows that the window does not stay shut. `Condition.mendsLoss` takes any drain for the loss's own, until `--postings-days` has been given. The books should say whose drain it is. And an old profile can still `drain`, but can no longer `resume`.
