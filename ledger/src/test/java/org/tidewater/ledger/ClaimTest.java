@@ -156,6 +156,25 @@ class ClaimTest extends LostSpanFixture {
     assertThat(holdings()).containsExactly(0L, 40L, 600L);
   }
 
+  /** Both purchases pay from the main account. */
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void norIfBothLegsAreAllocatedToItsSuccessor(boolean byTicket, boolean firstIsInTheBackup) {
+    List<Command.Instruct> tries = cancelAndReplace(byTicket, firstIsInTheBackup);
+    HashLock hash = lookUp(tries.getLast()).hash();
+    lose("beta bank2");
+
+    assertThat(tries).map(this::claim).containsOnly(refused(Refusal.MAY_BE_ANOTHERS));
+    send(new Clearing.Allocate(hash, EURO, MAIN));
+    send(new Clearing.Allocate(hash, SHARE, OTHER));
+    var _ = claim(tries.getFirst());
+
+    assertThat(lookUp(tries.getFirst()))
+        .matches(mistake -> mistake == null || mistake.status() == Status.LOST);
+    assertSettled(claim(tries.getLast()));
+    assertThat(holdings()).containsExactly(0L, 40L, 600L);
+  }
+
   /** A purchase into the main account, and the one into the other that settled in its place. */
   private List<Command.Instruct> cancelAndReplace(boolean byTicket, boolean firstIsInTheBackup) {
     Ticket ticket = byTicket ? alphasTicket() : null;

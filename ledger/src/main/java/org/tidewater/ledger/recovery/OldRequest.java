@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -196,9 +195,8 @@ record OldRequest(
     return part == 0 ? found < own : found == own;
   }
 
-  boolean books(AccountPath account) {
-    return Stream.of(order.securities(), order.cash())
-        .filter(Objects::nonNull)
+  boolean books(Direction direction, AccountPath account) {
+    return Stream.ofNullable(direction == Direction.OUT ? order.gives() : order.gets())
         .flatMap(leg -> leg.allocations().stream())
         .anyMatch(share -> share.account().equals(account));
   }

@@ -162,10 +162,7 @@ public record Traces(
     boolean isItsOwn =
         ownsHash
             || legs.getFirst().attempt().cutoff().equals(old.lastCutoff())
-            || legs.stream()
-                .map(suspense::allocatedTo)
-                .filter(Objects::nonNull)
-                .anyMatch(old::books);
+            || areAllocatedTo(old, legs);
     OptionalInt reallocation =
         legs.stream()
             .map(suspense::payerOf)
@@ -186,6 +183,15 @@ public record Traces(
         isItsOwn,
         reallocation.isPresent(),
         old.isPart());
+  }
+
+  /** Two instructions may share an account, so one leg that went elsewhere rules it out. */
+  private boolean areAllocatedTo(OldRequest old, List<Settlement> legs) {
+    List<Settlement> allocated =
+        legs.stream().filter(leg -> suspense.allocatedTo(leg) != null).toList();
+    return !allocated.isEmpty()
+        && allocated.stream()
+            .allMatch(leg -> old.books(leg.direction(), requireNonNull(suspense.allocatedTo(leg))));
   }
 
   /**

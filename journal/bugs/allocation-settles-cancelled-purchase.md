@@ -1,0 +1,23 @@
+# An allocation settled a cancelled purchase
+
+## Found by
+
+A tester's script, `losses3/allocation-settles-cancelled-purchase`.
+
+## How it showed
+
+An institution was lost with its bank. A purchase that was open in the backup had been cancelled, and its successor had settled with the same ticket and cash account. The operator allocated both legs to the successor's accounts. The cancelled purchase then became `settled`, and the successor's claim was refused.
+
+## Cause
+
+`Traces` took legs for an instruction's own if any of them was allocated to any of its accounts. The shared cash account was enough.
+
+## Fix
+
+Every allocated leg must have gone to that instruction's account for that leg. The plain trade's path does not change.
+
+An allocation names only an account. So it still cannot tell apart two instructions that share the accounts of all the legs allocated so far, and it still outweighs a parent's code. The runbook has the operator allocate each leg before anybody claims again.
+
+## Test
+
+`ClaimTest.norIfBothLegsAreAllocatedToItsSuccessor`.
