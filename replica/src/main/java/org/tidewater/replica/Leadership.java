@@ -184,7 +184,10 @@ final class Leadership {
 
   /** Whether anybody is kept waiting for a parent that an operator's word could stand in for. */
   boolean awaitsParent() {
-    return ledger.recovery().awaitsParent() || cover.awaitsReferee() || cover.awaitsWitness();
+    return ledger.recovery().awaitsParent()
+        || cover.awaitsReferee()
+        || cover.awaitsWitness()
+        || (stand.awaitsWitness() && cover.isEveryParentSilent());
   }
 
   boolean mayAcceptLoss() {

@@ -172,6 +172,52 @@ class WitnessTest {
     sim.runUntil("it is rebuilt", isAt("fund", Stage.SERVING));
   }
 
+  @Test
+  void anOperatorCanStandInForTheWitnessOfARebuild() {
+    start(Keeper.NONE, "alice");
+    sim.fund("alice", SHARES, 10);
+    byte[] backup = sim.backUp(sim.ledger("fund"));
+    sim.runUntil("it settles", sim.transfer("alice", "fund", SHARES, 10)::isSettled);
+    sim.runFor(2_000);
+    stopJudging();
+    var _ = cutFromParents("alice");
+    sim.faults().ofKeepers().restore(sim.ledger("fund"), backup).heal();
+    sim.runUntil("it is behind", isAt("fund", Stage.BEHIND));
+    sim.runFor(1_000);
+    sim.leader("fund").call(sim.ledger("fund"), Replica::rebuild);
+    sim.runFor(5_000);
+    assertThat(books("fund").recovery().stage()).isEqualTo(Stage.REBUILDING);
+
+    sim.faults().vouch(sim.leader("alice"), sim.ledger("alice"));
+
+    sim.runUntil("it is rebuilt", isAt("fund", Stage.SERVING));
+  }
+
+  @Test
+  @ExpectedToFail(value = "unproved-books-refund", withExceptions = AssertionError.class)
+  void oldBooksThatReachNoParentRefundNothingThatAChildHasBooked() {
+    start(Keeper.DOWN, DEPOSITORY);
+    LedgerName root = sim.ledger(DEPOSITORY);
+    sim.fund("alice", SHARES, 10);
+    sim.runFor(3_000);
+    Deal delivery = sim.transfer("alice", "bob", SHARES, 10);
+    sim.runUntilSent("bob-custodian", Message.Claim.class);
+    stopJudging();
+    Fault delivererIsAway = sim.faults().cut(root, sim.ledger("alice-custodian"));
+    Supplier<Fault> blow = prepareBlow(DEPOSITORY);
+    sim.runUntil("it is booked", () -> statusOf(delivery.receiver()) == Status.SETTLED);
+    sim.runFor(3_000);
+    long refunded = sim.health("alice").refundedLocks();
+
+    var _ = cutFromParents(DEPOSITORY);
+    sim.faults().cut(root, sim.ledger("bob-custodian"));
+    blow.get().heal();
+    delivererIsAway.heal();
+    sim.runFor(PAST_THE_DEADLINE_MILLIS);
+
+    assertThat(sim.health("alice").refundedLocks()).as("refunds at the deliverer").isEqualTo(refunded);
+  }
+
   /** The fund is ahead by an acknowledgement and a LOCKED, which nobody else knows of. */
   @Test
   void anInstitutionThatLosesOnlyAMatchServesAndSaysNothingFalse() {

@@ -108,6 +108,10 @@ final class BookmarkLine {
     }
   }
 
+  boolean holdsNone() {
+    return holdsNone;
+  }
+
   boolean isAsking() {
     return question != null;
   }

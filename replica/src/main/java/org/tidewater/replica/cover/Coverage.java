@@ -303,7 +303,11 @@ public final class Coverage {
 
   /** Whether a child's outcomes wait for a bookmark that no parent is there to take. */
   public boolean awaitsWitness() {
-    return links.awaitsWitness() && bookmarks.isSilent(steppedMillis);
+    return links.awaitsWitness() && isEveryParentSilent();
+  }
+
+  public boolean isEveryParentSilent() {
+    return bookmarks.isSilent(steppedMillis);
   }
 
   public KeeperStatus status(long nowMillis) {

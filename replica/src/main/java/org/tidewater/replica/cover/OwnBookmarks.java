@@ -267,7 +267,7 @@ public final class OwnBookmarks {
       member.gate().witness(indexAt(line));
     }
     boolean isSilent = isSilent(nowMillis);
-    if (isSilent && (vouched || recovery.protection().isWaived())) {
+    if (isSilent && (vouched || recovery.protection().isWaived() || noParentHoldsAny())) {
       member.gate().witness(member.gate().clearedIndex());
     }
     boolean doesWithout = isSilent && recovery.protection().interim() == Protection.Interim.NOBODY;
@@ -276,6 +276,11 @@ public final class OwnBookmarks {
       unbookmarkedIndex = member.appliedIndex();
     }
     noteSpell(doesWithout);
+  }
+
+  /** Parents of a release without bookmarks can witness nothing, however long a decision waits. */
+  private boolean noParentHoldsAny() {
+    return !lines.isEmpty() && lines.stream().allMatch(BookmarkLine::holdsNone);
   }
 
   /** Books from such a spell cannot be proved by a parent, so a start from them must know of it. */

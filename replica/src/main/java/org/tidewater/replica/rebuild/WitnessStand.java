@@ -175,10 +175,19 @@ public final class WitnessStand {
     if (!ledger.recovery().isServing() || !ledger.recovery().protection().isInForce()) {
       return member.confirmation().index() >= index;
     }
+    return member.gate().index() >= index && !lacksWitness(asker, index);
+  }
+
+  private boolean lacksWitness(LedgerName asker, long index) {
     // A child would book decisions that its link was holding back. A hub's parent has seen its all.
     boolean needsWitness = !ledger.config().trusts(asker) && !ledger.config().role().isHub();
-    return member.gate().index() >= index
-        && (!needsWitness || member.gate().witnessedIndex() >= index);
+    return needsWitness && member.gate().witnessedIndex() < index;
+  }
+
+  /** Whether a child's testimony waits for a parent to take a bookmark. */
+  public boolean awaitsWitness() {
+    return sessions.entrySet().stream()
+        .anyMatch(one -> !one.getValue().isAnswered && lacksWitness(one.getKey(), one.getValue().index));
   }
 
   private void send(LedgerName asker, Session session, LinkFrame.Testified page) {
