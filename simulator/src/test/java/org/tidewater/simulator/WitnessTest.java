@@ -215,7 +215,9 @@ class WitnessTest {
     delivererIsAway.heal();
     sim.runFor(PAST_THE_DEADLINE_MILLIS);
 
-    assertThat(sim.health("alice").refundedLocks()).as("refunds at the deliverer").isEqualTo(refunded);
+    assertThat(sim.health("alice").refundedLocks())
+        .as("refunds at the deliverer")
+        .isEqualTo(refunded);
   }
 
   /** The fund is ahead by an acknowledgement and a LOCKED, which nobody else knows of. */

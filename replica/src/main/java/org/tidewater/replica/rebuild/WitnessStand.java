@@ -187,7 +187,8 @@ public final class WitnessStand {
   /** Whether a child's testimony waits for a parent to take a bookmark. */
   public boolean awaitsWitness() {
     return sessions.entrySet().stream()
-        .anyMatch(one -> !one.getValue().isAnswered && lacksWitness(one.getKey(), one.getValue().index));
+        .anyMatch(
+            one -> !one.getValue().isAnswered && lacksWitness(one.getKey(), one.getValue().index));
   }
 
   private void send(LedgerName asker, Session session, LinkFrame.Testified page) {
