@@ -39,3 +39,7 @@ Each change to an older test or checker, and each new message, stored field and 
 - A `GONE` that was not asked for may excuse an absent counterparty. Announcing a corrected rate after the ex-date loses the claims by that date.
 - `counterparty revoke` fails against a ledger on 0.5.0. The audit of a replica that switches late has never run with a real one.
 - A pooled file that settled under 0.5.0 is claimed as `not_found`. A full ledger may not be able to collect its dividend.
+
+## Seeds
+
+Seeds 9100000 to 9100399 passed at `cc6ac3b1e`.

@@ -15,3 +15,7 @@ The central bank was upgraded beside a depository on 0.4.0. A payer was `settled
 ## Fix
 
 A ledger goes without a witness if none of its parents can hold a bookmark.
+
+## Test
+
+Only the script, since the simulator cannot play a parent on 0.4.0.

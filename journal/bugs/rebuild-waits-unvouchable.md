@@ -15,3 +15,7 @@ Testimony [waits for a witness](../outcomes-wait.md) as decisions do, but a vouc
 ## Fix
 
 It is taken while testimony waits too.
+
+## Test
+
+`WitnessTest.anOperatorCanStandInForTheWitnessOfARebuild`. `status` still names no obstacle for this wait.

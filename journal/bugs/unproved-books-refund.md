@@ -15,3 +15,7 @@ After a second of a silent referee, `StartProof.isStarted` lets books that have 
 ## Why it is open
 
 No fix has been tried. Until it has read a bookmark, such a ledger should pass on claims and its parent's outcomes, but decide nothing itself. The model needs that start first. Unproved books may as well settle what the lost ones had refunded.
+
+## Test
+
+`WitnessTest.oldBooksThatReachNoParentRefundNothingThatAChildHasBooked` is expected to fail.
