@@ -43,3 +43,15 @@ Each change to an older test or checker, and each new message, stored field and 
 ## Seeds
 
 Seeds 9100000 to 9100399 passed at `cc6ac3b1e`.
+
+## Scripts
+
+At `4b6a5d095`, the testers' 66 scripts on runbooks, payouts, a mixed load, messages, privacy, parts and late announcements ran once each, without their controls. 62 gave the right result.
+
+| Script | Why not |
+|---|---|
+| `secrets/parts-show-blocks`, `secrets/parts-offer-shows-balance` | Both are open |
+| `mixed/old-institution-says-expired` | It needs a fund to be told while the parents are cut off, which no longer happens. Its replacement in `finds/` passes |
+| `runbooks/closed-child-stops-others-dividends` | It expects a payout with no `confirm` just after a rebuild. Its replacement in `finds/` passes |
+
+Nine scripts that testers wrote since also pass there, among them those for `old-root-holds-payments`, `rebuild-waits-unvouchable` and `allocation-settles-cancelled-purchase`. The full `.ci/run` passed its 47 parts at that commit.
