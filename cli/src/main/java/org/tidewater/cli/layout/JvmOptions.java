@@ -72,7 +72,6 @@ public final class JvmOptions {
   /** In a burst much of it survives, and copying more would outlast a follower's patience. */
   private static final long YOUNG_MIB_A_COLLECTOR = 96;
 
-  private static final long MAX_TOUCHED_MIB = 3_072;
   private static final long MAX_INITIAL_MIB = 4_096;
   private static final long INITIAL_MIB_A_LOOP = 768;
 
@@ -174,9 +173,7 @@ public final class JvmOptions {
         with(
             "-XX:+UseG1GC",
             collectors(process),
-            "-Xmx" + heapMib(process) + "m",
             "-XX:MaxGCPauseMillis=50",
-            "-XX:GCTimeRatio=49",
             // A paced hub's methods get hot slowly, and it would compile for minutes into a burst.
             "-XX:CompileThresholdScaling=0.2");
     boolean hasSpareCores =
@@ -184,13 +181,15 @@ public final class JvmOptions {
     options = join(options, hasSpareCores ? List.of(SPARE_CORES) : SHORT_COMPILATIONS);
     if (steps < STEPS_TO_BE_A_HUB) {
       // The heap starts small, grows early under load, and shrinks again when the load has gone.
-      List<String> growing = join(options, List.of("-Xms32m", "-XX:G1PeriodicGCInterval=60000"));
+      List<String> growing = join(options, List.of("-Xms32m", "-Xmx" + heapMib(process) + "m", "-XX:GCTimeRatio=49", "-XX:G1PeriodicGCInterval=60000"));
       return heapMib(process) < MIB_FOR_HUGE_PAGES ? growing : onHugePages(growing);
     }
-    // A virtual machine can take seconds over the first touch of a gigabyte, in mid-collection.
-    long initialMib = Math.min(MAX_TOUCHED_MIB, heapMib(process) * 3 / 5);
+    // A heap grows within a pause, and a virtual machine can take seconds over a fresh gigabyte.
+    // So it is all taken at the start, and is no larger than the ledger's memory limit can use.
+    long usefulMib = Math.max(leastHeapMib.applyAsLong(process), Heap.neededMib(Heap.MOST_UNASKED_MIB));
+    long fixedMib = Math.min(heapMib(process), usefulMib);
     return onHugePages(
-        join(options, List.of("-Xms" + initialMib + "m", "-XX:+AlwaysPreTouch", WARM_UP)));
+        join(options, List.of("-Xms" + fixedMib + "m", "-Xmx" + fixedMib + "m", "-XX:+AlwaysPreTouch", WARM_UP)));
   }
 
   /** For one of many on a machine: one collector thread, and only the quick compiler. */

@@ -32,6 +32,7 @@ import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.replica.config.ReplicaConfig;
 import org.tidewater.replica.port.HostId;
+import org.tidewater.server.config.Heap;
 
 class MachinePlacementTest {
   private static final Topology FULL = Networks.full(new SplittableRandom(1));
@@ -350,7 +351,27 @@ class MachinePlacementTest {
 
     assertThat(crowded.unpacked(process, 5_000)).contains("-XX:TieredStopAtLevel=1");
     assertThat(alone.unpacked(process, 5)).contains("-Xms32m");
-    assertThat(alone.unpacked(process, 5_000)).contains("-XX:+AlwaysPreTouch", "-Xms3072m");
+    assertThat(alone.unpacked(process, 5_000)).contains("-XX:+AlwaysPreTouch");
+  }
+
+  @Test
+  void aHubsHeapCannotGrowWithinAPause() {
+    ProcessPlan process = machines(FLEET).place().processes().getFirst();
+    JvmOptions modest = new JvmOptions(Machine.of("a", 4, 5, ""), List.of(process), _ -> 1);
+
+    assertThat(modest.unpacked(process, 5_000)).contains("-Xms4000m", "-Xmx4000m");
+  }
+
+  @Test
+  void aHubOnAHugeMachineTakesOnlyWhatItsMemoryLimitNeeds() {
+    ProcessPlan process = machines(FLEET).place().processes().getFirst();
+    JvmOptions huge = new JvmOptions(Machine.of("a", 4, 512, ""), List.of(process), _ -> 1);
+
+    assertThat(huge.unpacked(process, 5_000)).contains("-Xms10304m", "-Xmx10304m");
+    assertThat(Heap.limitFitting(List.of(huge.unpacked(process, 5_000)))).isEqualTo(4_096);
+
+    huge.makeRoomFor(_ -> 10_000);
+    assertThat(huge.unpacked(process, 5_000)).contains("-Xms25064m", "-Xmx25064m");
   }
 
   @Test

@@ -35,7 +35,7 @@ public final class Heap {
   /**
    * A limit is never lowered, so one that nobody asked for must not tie a ledger to a huge heap.
    */
-  private static final int MOST_UNASKED_MIB = 4_096;
+  public static final int MOST_UNASKED_MIB = 4_096;
 
   private static final Pattern MOST = Pattern.compile("-Xmx(\\d{1,15})([kKmMgG]?)");
 
