@@ -76,6 +76,8 @@ final class LoadModel {
     int putOffs;
     boolean isSold;
     boolean isBought;
+    long soldMillis;
+    long boughtMillis;
     int settledSides;
     long toldMillis = Long.MAX_VALUE;
 
@@ -85,6 +87,12 @@ final class LoadModel {
 
     long waitMillis() {
       return isSettled() ? toldMillis - dueMillis : Long.MAX_VALUE;
+    }
+
+    @Override
+    public String toString() {
+      return "due at %d, taken by %s at %d and by %s at %d"
+          .formatted(dueMillis, seller, soldMillis, buyer, boughtMillis);
     }
   }
 
@@ -166,6 +174,9 @@ final class LoadModel {
 
   /** How many sales with no buyer their ledgers have taken. */
   int salesWithNoBuyer;
+
+  /** How many notes the first institution has been handed. */
+  long notesHeard;
 
   private int offered;
   private boolean byName;
@@ -511,8 +522,13 @@ final class LoadModel {
       return;
     }
     salesWithNoBuyer += trade.buyer.isEmpty() ? 1 : 0;
-    trade.isSold |= one.order().holdsSecret();
-    trade.isBought |= !one.order().holdsSecret();
+    if (one.order().holdsSecret()) {
+      trade.isSold = true;
+      trade.soldMillis = now();
+    } else {
+      trade.isBought = true;
+      trade.boughtMillis = now();
+    }
     if (!byName && !trade.isBought && !trade.buyer.isEmpty()) {
       Unsent purchase =
           unsent(
@@ -635,6 +651,8 @@ final class LoadModel {
         List<Message> messages = far.after(near.received(), count);
         if (name.equals("C")) {
           messages.forEach(this::timeClaim);
+        } else if (name.equals("i0")) {
+          notesHeard += messages.stream().filter(Message.Note.class::isInstance).count();
         }
         apply(
             name,

@@ -75,6 +75,21 @@ class OverloadByNameTest {
     assertThat(model.trades).allMatch(Trade::isSettled);
   }
 
+  /** Its guess lasts for over four seconds, and is reviewed each second. */
+  @Test
+  void aBuyerWithLittleTimeHintsOnlyOnce() {
+    LoadModel model = new LoadModel(2, Bottleneck.ALL_PROCESSORS, 2_000, 15).byName(true);
+    model.termMillis = 16_000;
+    model.absentSellers = 100;
+    model.offerTo("i1", 100, 15);
+    model.offer(0, 1_800);
+    long afterOneReview = model.notesHeard;
+    model.offer(0, 2_400);
+
+    assertThat(afterOneReview).isPositive();
+    assertThat(model.notesHeard).isEqualTo(afterOneReview);
+  }
+
   /** The outage was remembered as a queue for twice its length, and guesses stayed quiet. */
   @ParameterizedTest
   @ValueSource(ints = {9_000, 14_000, 19_000})
@@ -229,11 +244,8 @@ class OverloadByNameTest {
     long settled = model.trades.stream().filter(Trade::isSettled).count();
     assertThat(settled).isPositive();
     assertThat(model.trades.stream().filter(OverloadTest::wasToldLate).count()).as("late").isZero();
-    assertThat(
-            model.trades.stream()
-                .filter(trade -> OverloadTest.wasLost(trade) && !trade.sale.held())
-                .count())
+    assertThat(model.trades.stream().filter(one -> OverloadTest.wasLost(one) && !one.sale.held()))
         .as("lost")
-        .isLessThanOrEqualTo(settled * percentOfSettled / 100);
+        .hasSizeLessThanOrEqualTo((int) (settled * percentOfSettled / 100));
   }
 }
