@@ -90,8 +90,8 @@ public final class Audit {
         .filter(index -> excessOfSales(index) != 0)
         .forEach(index -> excess.merge(partnersOf(index), excessOfSales(index), Integer::sum));
     for (int index = 0; index < workload.trades().size(); index++) {
-      FinalAnswer seller = answers.answer(index, TradeSide.SELLER);
-      FinalAnswer buyer = answers.answer(index, TradeSide.BUYER);
+      FinalAnswer seller = answers.outcome(index, TradeSide.SELLER);
+      FinalAnswer buyer = answers.outcome(index, TradeSide.BUYER);
       if (excessOfSales(index) != 0 && excess.getOrDefault(partnersOf(index), 0) != 0) {
         check.fail(
             workload.trades().id(index)
@@ -116,7 +116,8 @@ public final class Audit {
 
   private int excessOfSales(int index) {
     return Boolean.compare(
-        answers.isSettled(index, TradeSide.SELLER), answers.isSettled(index, TradeSide.BUYER));
+        answers.outcome(index, TradeSide.SELLER) == FinalAnswer.SETTLED,
+        answers.outcome(index, TradeSide.BUYER) == FinalAnswer.SETTLED);
   }
 
   /** Equal for the trades whose sides may have settled with each other. */
@@ -146,7 +147,11 @@ public final class Audit {
         boolean cameTooLate =
             answer == FinalAnswer.REFUSED && atMillis >= trades.deadlineMillis(index);
         if (atMillis != Trade.ABSENT && answer == FinalAnswer.NONE) {
-          check.fail(describe(trades.get(index), party) + " was never told");
+          FinalAnswer found = answers.outcome(index, party);
+          check.fail(
+              describe(trades.get(index), party)
+                  + " was never told"
+                  + (found == FinalAnswer.NONE ? "" : ", and a look-up finds it " + found.label()));
         } else if (answer != FinalAnswer.NONE && lateMillis > 0 && !cameTooLate) {
           late++;
           if (!excused.test(answers.millis(index, party))) {

@@ -39,11 +39,7 @@ public record ReplayFigures(
         trades.size(),
         settled.length,
         ideal.count(),
-        (int)
-            IntStream.range(0, trades.size())
-                .filter(ideal::settles)
-                .filter(answers::isRefunded)
-                .count(),
+        (int) expired(trades, ideal, answers).count(),
         (int) IntStream.range(0, trades.size()).filter(answers::isPartlySettled).count(),
         100
             * IntStream.range(0, trades.size())
@@ -54,6 +50,10 @@ public record ReplayFigures(
         last,
         new WaitTimes(trades, answers, ideal::settlesAtOnce),
         new WaitTimes(trades, answers, answers::isSettled));
+  }
+
+  static IntStream expired(Trades trades, Ideal ideal, FinalAnswers answers) {
+    return IntStream.range(0, trades.size()).filter(ideal::settles).filter(answers::isRefunded);
   }
 
   public double settlementsPerSecond() {

@@ -20,6 +20,7 @@ import org.tidewater.network.holding.LedgerAccount;
 /** The files that a run leaves in its folder. */
 public record ResultFiles(Path folder) {
   private static final String OUTCOMES = "outcomes.csv";
+  private static final String EXPIRED = "expired.csv";
   private static final String BALANCES = "balances.csv";
   private static final String OMNIBUS = "omnibus.csv";
   private static final String LOOPS = "loops.csv";
@@ -28,7 +29,7 @@ public record ResultFiles(Path folder) {
   /** Makes the folder, and removes an earlier run's results so that they cannot pass for new. */
   public void clear() throws IOException {
     Files.createDirectories(folder);
-    for (String name : List.of(OUTCOMES, BALANCES, OMNIBUS, LOOPS, TIMELINE)) {
+    for (String name : List.of(OUTCOMES, EXPIRED, BALANCES, OMNIBUS, LOOPS, TIMELINE)) {
       Files.deleteIfExists(folder.resolve(name));
     }
   }
@@ -53,6 +54,35 @@ public record ResultFiles(Path folder) {
                 answers.answer(index, TradeSide.BUYER).label(),
                 time(answers, index, TradeSide.SELLER),
                 time(answers, index, TradeSide.BUYER)));
+  }
+
+  /** When each side was taken, of the trades that could have settled and then expired. */
+  public void writeExpired(Trades trades, Ideal ideal, FinalAnswers answers) throws IOException {
+    CsvOutput.write(
+        folder.resolve(EXPIRED),
+        CsvTable.of(
+            "id",
+            "seller_ledger",
+            "buyer_ledger",
+            "buyer_at_ms",
+            "seller_accepted_ms",
+            "buyer_accepted_ms",
+            "deadline_ms"),
+        ReplayFigures.expired(trades, ideal, answers).boxed().toList(),
+        index ->
+            List.of(
+                trades.id(index),
+                trades.sellerLedger(index),
+                trades.buyerLedger(index),
+                trades.buyerAtMillis(index),
+                acceptance(answers, index, TradeSide.SELLER),
+                acceptance(answers, index, TradeSide.BUYER),
+                trades.deadlineMillis(index)));
+  }
+
+  private static Object acceptance(FinalAnswers answers, int trade, TradeSide party) {
+    int millis = answers.acceptedMillis(trade, party);
+    return millis == FinalAnswers.NEVER ? "" : millis;
   }
 
   /** The accounts that the workload names, and every omnibus account. */

@@ -138,13 +138,25 @@ public final class Driver implements AutoCloseable {
     }
 
     @Override
-    public void told(int trade, TradeSide party, FinalAnswer answer) {
+    public void told(int trade, TradeSide party, FinalAnswer answer, int acceptedMillis) {
       line.send(
           DriverMessage.TOLD,
           to -> {
             to.writeInt(excerpt.number(trade));
             DriverConnection.write(to, party);
             DriverConnection.write(to, answer);
+            to.writeInt(acceptedMillis);
+          });
+    }
+
+    @Override
+    public void found(int trade, TradeSide party, FinalAnswer outcome) {
+      line.send(
+          DriverMessage.FOUND,
+          to -> {
+            to.writeInt(excerpt.number(trade));
+            DriverConnection.write(to, party);
+            DriverConnection.write(to, outcome);
           });
     }
 

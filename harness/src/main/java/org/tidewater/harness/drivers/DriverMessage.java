@@ -12,8 +12,10 @@ enum DriverMessage {
   GO,
   /** Either way: a trade's number and its seller's ticket. */
   TICKET,
-  /** From a driver: a trade's number, a party and its outcome. */
+  /** From a driver: a trade's number, a party, its outcome and when it was accepted. */
   TOLD,
+  /** From a driver: a trade's number, a party that was told nothing, and how it ended. */
+  FOUND,
   /** From a driver: a trade's number, a party and why it was refused. */
   REFUSED,
   /** To a driver: the number of a trade whose seller was refused. */

@@ -116,7 +116,8 @@ final class SharedReplay implements PreparedReplay {
       for (DriverMessage signal = line.next(); signal != DriverMessage.DONE; signal = line.next()) {
         switch (signal) {
           case TICKET -> passTicket(line.in.readInt(), line.in.readUTF());
-          case TOLD -> tell(line.in.readInt(), line.read(PARTIES), line.read(ANSWERS));
+          case TOLD -> tell(line.in.readInt(), line.read(PARTIES), line.read(ANSWERS), line.in.readInt());
+          case FOUND -> find(line.in.readInt(), line.read(PARTIES), line.read(ANSWERS));
           case REFUSED -> refuse(line, line.in.readInt(), line.read(PARTIES), line.in.readUTF());
           default -> throw unexpected(signal, line);
         }
@@ -137,8 +138,13 @@ final class SharedReplay implements PreparedReplay {
             });
   }
 
-  private synchronized void tell(int trade, TradeSide party, FinalAnswer answer) {
+  private synchronized void tell(int trade, TradeSide party, FinalAnswer answer, int acceptedMillis) {
+    answers.accept(trade, party, acceptedMillis);
     report.tell(trade, party, answer, now());
+  }
+
+  private synchronized void find(int trade, TradeSide party, FinalAnswer outcome) {
+    answers.find(trade, party, outcome);
   }
 
   private void refuse(DriverConnection from, int trade, TradeSide party, String reason) {

@@ -1,6 +1,7 @@
 package org.tidewater.harness.replay;
 
 import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -12,13 +13,20 @@ import org.tidewater.harness.workload.Trades;
 public final class FinalAnswers {
   private static final FinalAnswer[] BY_ORDINAL = FinalAnswer.values();
 
+  /** For a party whose ledger was not heard to take its instruction. */
+  public static final int NEVER = -1;
+
   private final byte[] answers;
+  private final int[] acceptedMillis;
   private final long[] millis;
   private final BitSet contradicted = new BitSet();
   private final Map<String, Integer> refusals = new TreeMap<>();
 
   /** By slot, for those that were told that only some had settled. */
   private final Map<Integer, Long> partQuantities = new HashMap<>();
+
+  /** By slot, how those ended that were told nothing. */
+  private final Map<Integer, FinalAnswer> unheard = new HashMap<>();
 
   private int count;
   private int settled;
@@ -27,6 +35,28 @@ public final class FinalAnswers {
   public FinalAnswers(int trades) {
     answers = new byte[2 * trades];
     millis = new long[2 * trades];
+    acceptedMillis = new int[2 * trades];
+    Arrays.fill(acceptedMillis, NEVER);
+  }
+
+  public void accept(int trade, TradeSide party, int atMillis) {
+    acceptedMillis[party.instruction(trade)] = atMillis;
+  }
+
+  /** When it heard that its ledger had taken it, or {@link #NEVER}. */
+  public int acceptedMillis(int trade, TradeSide party) {
+    return acceptedMillis[party.instruction(trade)];
+  }
+
+  /** What a look-up says of one that was told nothing. It still counts as never told. */
+  public void find(int trade, TradeSide party, FinalAnswer outcome) {
+    unheard.put(party.instruction(trade), outcome);
+  }
+
+  /** What it was told, or else what was {@link #find found}. */
+  public FinalAnswer outcome(int trade, TradeSide party) {
+    FinalAnswer told = answer(trade, party);
+    return told == FinalAnswer.NONE ? unheard.getOrDefault(party.instruction(trade), told) : told;
   }
 
   /** The first answer stands. A later one that differs marks the trade as contradicted. */
@@ -56,9 +86,9 @@ public final class FinalAnswers {
     }
   }
 
-  /** How much of the trade that party was told had settled. */
+  /** How much of the trade has settled, by that party's {@link #outcome}. */
   public long delivered(Trades trades, int trade, TradeSide party) {
-    return switch (answer(trade, party)) {
+    return switch (outcome(trade, party)) {
       case SETTLED -> trades.quantity(trade);
       case PARTLY_SETTLED -> partQuantities.getOrDefault(party.instruction(trade), 0L);
       case NONE, REFUNDED, REFUSED, LOST -> 0;
@@ -67,8 +97,8 @@ public final class FinalAnswers {
 
   /** The cash that goes with that. */
   public long paid(Trades trades, int trade, TradeSide party) {
-    if (answer(trade, party) != FinalAnswer.PARTLY_SETTLED) {
-      return answer(trade, party) == FinalAnswer.SETTLED ? trades.amount(trade) : 0;
+    if (outcome(trade, party) != FinalAnswer.PARTLY_SETTLED) {
+      return outcome(trade, party) == FinalAnswer.SETTLED ? trades.amount(trade) : 0;
     }
     return BigInteger.valueOf(trades.amount(trade))
         .multiply(BigInteger.valueOf(delivered(trades, trade, party)))

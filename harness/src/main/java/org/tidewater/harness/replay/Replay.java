@@ -212,6 +212,9 @@ public final class Replay implements PreparedReplay {
         }
       }
     }
+    if (answers.count() < schedule.size()) {
+      new Unheard(trades, targets, clients, job).lookUp(answers, share);
+    }
     return answers;
   }
 
@@ -395,6 +398,9 @@ public final class Replay implements PreparedReplay {
     int trade = TradeSide.tradeOf(instruction);
     TradeSide party = TradeSide.of(instruction);
     ApiError error = result.error();
+    if (error == null) {
+      answers.accept(trade, party, Math.toIntExact(atMillis));
+    }
     if (error == null && goesByName(instruction)) {
       return;
     } else if (error == null && !targets.of(TradeSide.BUYER.instruction(trade)).driven()) {
@@ -443,7 +449,7 @@ public final class Replay implements PreparedReplay {
 
   private void tell(int trade, TradeSide party, FinalAnswer answer, long atMillis) {
     report.tell(trade, party, answer, atMillis);
-    share.told(trade, party, answer);
+    share.told(trade, party, answer, answers.acceptedMillis(trade, party));
   }
 
   @Override

@@ -21,7 +21,10 @@ public interface Share {
         }
 
         @Override
-        public void told(int trade, TradeSide party, FinalAnswer answer) {}
+        public void told(int trade, TradeSide party, FinalAnswer answer, int acceptedMillis) {}
+
+        @Override
+        public void found(int trade, TradeSide party, FinalAnswer outcome) {}
 
         @Override
         public void refused(int trade, TradeSide party, String reason) {}
@@ -43,7 +46,10 @@ public interface Share {
   void passTicket(int trade, String ticket);
 
   /** Every outcome that an event stream brings, repeats included. */
-  void told(int trade, TradeSide party, FinalAnswer answer);
+  void told(int trade, TradeSide party, FinalAnswer answer, int acceptedMillis);
+
+  /** As {@link FinalAnswers#find}. */
+  void found(int trade, TradeSide party, FinalAnswer outcome);
 
   void refused(int trade, TradeSide party, String reason);
 }

@@ -88,6 +88,35 @@ class AuditTest {
     assertThat(failures()).contains("no trade is half done");
   }
 
+  @Test
+  void aSideThatSettledUnheardIsNeverToldButNotHalfDone() {
+    answers.tell(0, TradeSide.SELLER, FinalAnswer.SETTLED, 120);
+    answers.find(0, TradeSide.BUYER, FinalAnswer.SETTLED);
+    assertThat(failures()).containsExactly("every party was told by the deadline");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REFUNDED", "NONE"})
+  void oneThatIsNotFoundSettledIsHalfDone(FinalAnswer found) {
+    answers.tell(0, TradeSide.SELLER, FinalAnswer.SETTLED, 120);
+    answers.find(0, TradeSide.BUYER, found);
+    assertThat(failures()).contains("no trade is half done");
+  }
+
+  @Test
+  void saysWhenEachSideOfAnExpiredTradeWasAccepted(@TempDir Path folder) throws IOException {
+    answers.accept(0, TradeSide.SELLER, 40);
+    answers.accept(0, TradeSide.BUYER, 9_000);
+    tell(FinalAnswer.REFUNDED, FinalAnswer.REFUNDED, 13_000);
+
+    new ResultFiles(folder).writeExpired(workload.trades(), IdealSettler.settle(workload), answers);
+
+    assertThat(folder.resolve("expired.csv"))
+        .content()
+        .hasLineCount(2)
+        .endsWith("\na-b-4,alder,birch,100,40,9000,20000\n");
+  }
+
   @ParameterizedTest
   @CsvSource({"WITHOUT_IDS, 4, true", "WITHOUT_IDS, 3, false", "BY_NAME, 4, false"})
   void oneTradesSellerMaySettleWithAnothersBuyerOnlyOnEqualTermsWithNoIds(
