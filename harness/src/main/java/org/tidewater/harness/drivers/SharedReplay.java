@@ -116,7 +116,8 @@ final class SharedReplay implements PreparedReplay {
       for (DriverMessage signal = line.next(); signal != DriverMessage.DONE; signal = line.next()) {
         switch (signal) {
           case TICKET -> passTicket(line.in.readInt(), line.in.readUTF());
-          case TOLD -> tell(line.in.readInt(), line.read(PARTIES), line.read(ANSWERS), line.in.readInt());
+          case TOLD ->
+              tell(line.in.readInt(), line.read(PARTIES), line.read(ANSWERS), line.in.readInt());
           case FOUND -> find(line.in.readInt(), line.read(PARTIES), line.read(ANSWERS));
           case REFUSED -> refuse(line, line.in.readInt(), line.read(PARTIES), line.in.readUTF());
           default -> throw unexpected(signal, line);
@@ -138,7 +139,8 @@ final class SharedReplay implements PreparedReplay {
             });
   }
 
-  private synchronized void tell(int trade, TradeSide party, FinalAnswer answer, int acceptedMillis) {
+  private synchronized void tell(
+      int trade, TradeSide party, FinalAnswer answer, int acceptedMillis) {
     answers.accept(trade, party, acceptedMillis);
     report.tell(trade, party, answer, now());
   }

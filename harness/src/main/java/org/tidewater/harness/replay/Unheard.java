@@ -33,7 +33,10 @@ record Unheard(Trades trades, InstructionTargets targets, Clients clients, Clien
   void lookUp(FinalAnswers answers, Share share) throws InterruptedException {
     long untilNanos = System.nanoTime() + PATIENCE.toNanos();
     List<Integer> open =
-        IntStream.range(0, 2 * trades.size()).filter(one -> isUntold(one, answers)).boxed().toList();
+        IntStream.range(0, 2 * trades.size())
+            .filter(one -> isUntold(one, answers))
+            .boxed()
+            .toList();
     while (!open.isEmpty() && System.nanoTime() < untilNanos) {
       List<Integer> again = new ArrayList<>();
       for (Reply reply : Parallel.map(open, LOOKUPS_AT_ONCE, one -> ask(one, untilNanos))) {

@@ -62,7 +62,8 @@ public final class BenchCommand extends Subcommand {
       names = "--out",
       paramLabel = "DIR",
       required = true,
-      description = "Gets outcomes.csv, expired.csv, balances.csv, omnibus.csv, timeline.csv and loops.csv.")
+      description =
+          "Gets outcomes.csv, expired.csv, balances.csv, omnibus.csv, timeline.csv and loops.csv.")
   Path outFolder;
 
   @Option(
