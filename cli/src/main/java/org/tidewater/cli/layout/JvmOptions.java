@@ -181,15 +181,26 @@ public final class JvmOptions {
     options = join(options, hasSpareCores ? List.of(SPARE_CORES) : SHORT_COMPILATIONS);
     if (steps < STEPS_TO_BE_A_HUB) {
       // The heap starts small, grows early under load, and shrinks again when the load has gone.
-      List<String> growing = join(options, List.of("-Xms32m", "-Xmx" + heapMib(process) + "m", "-XX:GCTimeRatio=49", "-XX:G1PeriodicGCInterval=60000"));
+      List<String> growing =
+          join(
+              options,
+              List.of(
+                  "-Xms32m",
+                  "-Xmx" + heapMib(process) + "m",
+                  "-XX:GCTimeRatio=49",
+                  "-XX:G1PeriodicGCInterval=60000"));
       return heapMib(process) < MIB_FOR_HUGE_PAGES ? growing : onHugePages(growing);
     }
     // A heap grows within a pause, and a virtual machine can take seconds over a fresh gigabyte.
     // So it is all taken at the start, and is no larger than the ledger's memory limit can use.
-    long usefulMib = Math.max(leastHeapMib.applyAsLong(process), Heap.neededMib(Heap.MOST_UNASKED_MIB));
+    long usefulMib =
+        Math.max(leastHeapMib.applyAsLong(process), Heap.neededMib(Heap.MOST_UNASKED_MIB));
     long fixedMib = Math.min(heapMib(process), usefulMib);
     return onHugePages(
-        join(options, List.of("-Xms" + fixedMib + "m", "-Xmx" + fixedMib + "m", "-XX:+AlwaysPreTouch", WARM_UP)));
+        join(
+            options,
+            List.of(
+                "-Xms" + fixedMib + "m", "-Xmx" + fixedMib + "m", "-XX:+AlwaysPreTouch", WARM_UP)));
   }
 
   /** For one of many on a machine: one collector thread, and only the quick compiler. */
