@@ -330,8 +330,16 @@ class ClientPatienceTest {
     return (_, path, channel) ->
         say(
             channel,
-            path.contains("card") || path.contains("whoami") ? 0 : millis,
+            path.contains("card") || path.contains("whoami") || isGreeting(path) ? 0 : millis,
             path.contains("whoami") ? ME : OK + NO_EVENTS);
+  }
+
+  /**
+   * A client that follows events greets its spare connections at random times, and may send its
+   * next request behind a greeting. Replies go in order, so a script must answer that one at once.
+   */
+  private static boolean isGreeting(String path) {
+    return path.endsWith("health");
   }
 
   /** One address, which sends no heartbeats. */
@@ -372,6 +380,8 @@ class ClientPatienceTest {
               if (path.contains("stream")) {
                 say(channel, 0, OK + hint + "transfer-encoding: chunked\r\n\r\n");
                 streams.get(replica).complete(channel);
+              } else if (isGreeting(path)) {
+                say(channel, 0, OK + NO_EVENTS);
               }
             });
     BlockingQueue<Long> heard = new LinkedBlockingQueue<>();
@@ -401,7 +411,7 @@ class ClientPatienceTest {
                 say(channel, 0, leader(replica, 1, 0));
               } else if (path.contains("after_term")) {
                 election.complete(() -> say(channel, 0, leader(replica, 2, 2)));
-              } else if (path.contains("health") || path.contains("card")) {
+              } else if (isGreeting(path) || path.contains("card")) {
                 known.add(channel);
                 say(channel, 0, OK + NO_EVENTS);
               } else if (replica == 2) {
