@@ -3,11 +3,12 @@ package org.tidewater.harness.check;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.tidewater.api.json.InstructionStatus;
 import org.tidewater.harness.history.HistoryEntry.Fault;
@@ -24,6 +25,9 @@ final class DeadlineChecks {
   /** For this long a party's path may be out, and the ladder still keeps its deadline. */
   private static final long MARGINS = 3 * IndexedHistory.SECOND;
 
+  /** How long the ladder gives an outcome to come down to its party. */
+  private static final long DESCENT = 5_750 * IndexedHistory.SECOND / 1_000;
+
   private record Purse(String ledger, String account, String asset) {}
 
   private final IndexedHistory facts;
@@ -37,7 +41,10 @@ final class DeadlineChecks {
     this.verdict = verdict;
     faults = facts.history().all(Fault.class);
     outages =
-        faults.stream().filter(fault -> 2 * fault.replicas().size() > facts.replicas()).toList();
+        faults.stream()
+            .filter(fault -> 2 * fault.replicas().size() > facts.replicas())
+            .sorted(Comparator.comparingLong(Fault::began))
+            .toList();
     findAmpleFunds();
   }
 
@@ -59,20 +66,52 @@ final class DeadlineChecks {
     }
   }
 
-  /** Only outages on the party's own path excuse it, and only if they outlast the margins. */
+  /** Only outages that it relies on give it longer, and only if they outlast the margins. */
   private void toldInTime(Operation party) {
     long deadline = party.deadline();
     long told = party.streamed();
-    List<Fault> near = touching(outages, path(party), deadline - NOTICE, Math.min(told, deadline));
-    if (timeOut(near) <= MARGINS) {
-      verdict.check(
-          Rule.TOLD_BY_DEADLINE,
-          told <= deadline,
-          "%s reached its client at %d, after its deadline %d",
-          party,
-          told,
-          deadline);
+    Set<String> relied = reliedOn(party);
+    List<Fault> near = touching(outages, relied, deadline - NOTICE, Math.min(told, deadline));
+    long due = timeOut(near) <= MARGINS ? deadline : backForADescent(relied, deadline);
+    verdict.check(
+        Rule.TOLD_BY_DEADLINE,
+        told <= due,
+        "%s, relying on %s, was due at %s and reached its client at %s; counted from its deadline, %s",
+        party,
+        relied,
+        since(deadline, due),
+        since(deadline, told),
+        touching(faults, facts.shape().ledgers(), deadline - NOTICE, deadline).stream()
+            .map(fault -> describe(fault, deadline))
+            .toList());
+  }
+
+  /** The first moment, from this one on, at which these ledgers have had no outage for so long. */
+  private long backForADescent(Set<String> ledgers, long from) {
+    long moment = from;
+    for (Fault outage : outages) {
+      if (ledgers.contains(outage.ledger()) && outage.began() <= moment) {
+        Long back = outage.recovered();
+        moment = Math.max(moment, back == null ? IndexedHistory.NEVER : back + DESCENT);
+      }
     }
+    return moment;
+  }
+
+  private static String describe(Fault fault, long origin) {
+    return "%s of %s%s from %s to %s"
+        .formatted(
+            fault.kind(),
+            fault.ledger(),
+            fault.replicas(),
+            since(origin, fault.began()),
+            since(origin, recovered(fault)));
+  }
+
+  private static String since(long origin, long moment) {
+    return moment == IndexedHistory.NEVER
+        ? "never"
+        : String.format(Locale.ROOT, "%+.1f s", (double) (moment - origin) / IndexedHistory.SECOND);
   }
 
   /**
@@ -82,7 +121,7 @@ final class DeadlineChecks {
   private static long timeOut(List<Fault> outages) {
     long total = 0;
     long countedTo = 0;
-    for (Fault outage : outages.stream().sorted(Comparator.comparingLong(Fault::began)).toList()) {
+    for (Fault outage : outages) {
       long lifted = outage.restarted() ? recovered(outage) : outage.undone();
       total += Math.max(0, lifted - Math.max(outage.began(), countedTo));
       countedTo = Math.max(countedTo, lifted);
@@ -110,11 +149,13 @@ final class DeadlineChecks {
     long until = Math.min(deadline, Math.max(party.told(), other.told()));
     Set<String> paths = path(party);
     paths.addAll(path(other));
+    Set<String> relied = reliedOn(party);
+    relied.addAll(reliedOn(other));
     boolean due =
         Stream.of(party, other).allMatch(each -> !each.wasAskedToCancel() && isFunded(each, from))
             && deadline - from
                 >= (touching(faults, paths, from, until).isEmpty() ? NOTICE : NOTICE_UNDER_FAULTS)
-            && touching(outages, paths, from, until).isEmpty();
+            && touching(outages, relied, from, until).isEmpty();
     if (due) {
       verdict.check(
           Rule.FUNDED_SETTLES,
@@ -162,7 +203,7 @@ final class DeadlineChecks {
   /** The ledgers from a party to the one whose clock decides. */
   private Set<String> path(Operation party) {
     Parentage shape = facts.shape();
-    Set<String> path = new HashSet<>();
+    Set<String> path = new TreeSet<>();
     for (Posting posting : party.postings()) {
       path.addAll(shape.route(party.ledger(), posting.tree(), party.internal()));
       if (posting.tree() == Tree.SECURITIES && party.internal() == null) {
@@ -170,6 +211,16 @@ final class DeadlineChecks {
       }
     }
     return path;
+  }
+
+  /** Its path, and the other root if it hears from a root, which tells a child only with a witness. */
+  private Set<String> reliedOn(Operation party) {
+    Parentage shape = facts.shape();
+    Set<String> relied = path(party);
+    if (party.internal() == null && !shape.isRoot(party.ledger())) {
+      shape.ledgers().stream().filter(shape::isRoot).forEach(relied::add);
+    }
+    return relied;
   }
 
   private static List<Fault> touching(

@@ -186,6 +186,30 @@ class CheckerTest {
     assertThat(judge().broken()).isEmpty();
   }
 
+  /** The depository is back at 45 s. The cash root pays birch, and needs no witness for itself. */
+  @ParameterizedTest
+  @CsvSource({
+    "birch, buy, 50.7, true",
+    "birch, buy, 50.8, false",
+    "birch, in, 50.7, true",
+    "birch, in, 50.8, false",
+    "reserve, out, 40.1, false"
+  })
+  void anOutageExcusesOnlyThoseWhoRelyOnItAndForOneDescentMore(
+      String ledger, String reference, double told, boolean excused) {
+    story.tellAt(ledger, reference, at(told));
+    story.add(new Fault("kill_majority", "csd", List.of(0, 1), true, at(4), at(44), at(45)));
+    assertThat(judge().broken().contains(Rule.TOLD_BY_DEADLINE)).isEqualTo(!excused);
+  }
+
+  @Test
+  void aLatePartyIsShownWithTheFaultsNearItsDeadline() {
+    story.tellAt("birch", "buy", at(42));
+    story.add(new Fault("kill", "csd", List.of(1), true, at(35), at(36), at(38)));
+    assertThat(String.join("\n", judge().lines()))
+        .contains("buy at birch", "client at +2.0 s", "kill of csd[1] from -5.0 s to -2.0 s");
+  }
+
   /** The buyer's ledger is out from 33 s and is seen well at 39 s. The cash root is out for 1 s. */
   @ParameterizedTest
   @CsvSource({

@@ -178,9 +178,15 @@ final class Story {
 
   /** Makes the ordinary stream tell the buyer just after the deadline. */
   void tellBuyerLate() {
+    tellAt("birch", "buy", at(DEADLINE) + 1);
+  }
+
+  void tellAt(String ledger, String reference, long moment) {
     entries.replaceAll(entry ->
-        entry instanceof Streamed event && event.outcome().reference().equals("buy")
-            ? new Streamed("birch", null, at(DEADLINE) + 1, event.outcome())
+        entry instanceof Streamed event
+                && event.ledger().equals(ledger)
+                && event.outcome().reference().equals(reference)
+            ? new Streamed(ledger, null, moment, event.outcome())
             : entry);
   }
 
