@@ -2,13 +2,18 @@
 
 A part that depends on real time is pinned to cores of its own. It waits for much of that time, so the
 parts that only compute run on all cores, in the kernel's idle class: they take what the others leave.
+
+Linux may share a core out among sessions first, and only then among their threads. Every node has a session
+of its own, so each part gets one too. In one with all the other parts, a test would be starved by its own nodes.
 """
 
 import os
 import re
+import signal
 import subprocess
 import time
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from contextlib import suppress
 from dataclasses import dataclass
 from enum import Enum, auto
 from pathlib import Path
@@ -22,6 +27,13 @@ FAILURE = re.compile(
     re.MULTILINE,
 )
 MOST_FAILURES_NAMED = 30
+
+# What tells why: a case that the chaos checker names, or a test's message in Surefire's summary, with its next lines.
+REASON = re.compile(r"^ +(! .*)|^\[ERROR\]   (\S.*(?:\n(?!\[).*){0,5})", re.MULTILINE)
+MOST_REASONS = 10
+
+# The idle class counts only within a session, so the session gives way too.
+GIVE_WAY = "echo 19 2>/dev/null >/proc/self/autogroup\n"
 
 
 class Seat(Enum):
@@ -59,22 +71,39 @@ class Result:
 
     def failures(self) -> list[str]:
         named = dict.fromkeys((test or line)[:200] for test, line in FAILURE.findall(self.output))
-        return list(named)[:MOST_FAILURES_NAMED] or self.output.strip().splitlines()[-1:]
+        reasons = dict.fromkeys(" ".join((case or message).split())[:900] for case, message in REASON.findall(self.output))
+        return list(named)[:MOST_FAILURES_NAMED] + list(reasons)[:MOST_REASONS] or self.output.strip().splitlines()[-1:]
 
 
-def run(part: Part, own: list[int], log: Path) -> Result:
+def run(part: Part, own: list[int], log: Path, sessions: set[int]) -> Result:
     seat = ["chrt", "--idle", "0"] if part.seat is Seat.IDLE else ["taskset", "-c", ",".join(map(str, own))]
     environment = os.environ | {"CORES": str(len(own))}
     started = time.monotonic()
     # A file, because a pipe stays open for as long as any process that the part has left behind.
     with log.open("wb") as file:
-        process = subprocess.Popen([*seat, "bash", "-c", part.command], stdin=subprocess.DEVNULL, stdout=file, stderr=file, env=environment)
+        command = [*seat, "bash", "-c", (GIVE_WAY if part.seat is Seat.IDLE else "") + part.command]
+        process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=file, stderr=file, env=environment, start_new_session=True)
+        sessions.add(process.pid)
         _, status, usage = os.wait4(process.pid, 0)
+        sessions.remove(process.pid)
         process.returncode = status
     output = log.read_text(errors="replace")
     if status == 0 and part.runs_tests and not TESTS_RAN.search(output):
         status, output = 1, output + "\nFAILED: it ran no test\n"
     return Result(part, status == 0, started, time.monotonic(), usage.ru_utime + usage.ru_stime, output)
+
+
+def end_with_this_process(sessions: set[int]) -> None:
+    """The terminal's signals do not reach other sessions."""
+
+    def end(number: int, _: object) -> None:
+        for session in list(sessions):
+            with suppress(ProcessLookupError):
+                os.killpg(session, signal.SIGTERM)
+        raise SystemExit(128 + number)
+
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        signal.signal(number, end)
 
 
 def next_part(waiting: list[Part], running: list[Part], free: dict[Seat, list[int]], cores: int) -> Part | None:
@@ -110,13 +139,15 @@ def run_all(parts: list[Part], cpus: list[int], logs: Path) -> bool:
     free = {Seat.PINNED: list(cpus), Seat.IDLE: list(cpus) * 2, Seat.LAST: list(cpus)}
     running: dict[Future[Result], tuple[Part, list[int]]] = {}
     results: list[Result] = []
+    sessions: set[int] = set()
+    end_with_this_process(sessions)
     with ThreadPoolExecutor(len(parts)) as pool:
         while waiting or running:
             if part := next_part(waiting, [part for part, _ in running.values()], free, len(cpus)):
                 waiting.remove(part)
                 cores = min(part.cores, len(cpus))
                 own, free[part.seat] = free[part.seat][:cores], free[part.seat][cores:]
-                running[pool.submit(run, part, own, logs / f"{part.name}.log")] = part, own
+                running[pool.submit(run, part, own, logs / f"{part.name}.log", sessions)] = part, own
                 continue
             for future in wait(running, return_when=FIRST_COMPLETED).done:
                 part, own = running.pop(future)
