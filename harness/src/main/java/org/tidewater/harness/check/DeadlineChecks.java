@@ -213,7 +213,9 @@ final class DeadlineChecks {
     return path;
   }
 
-  /** Its path, and the other root if it hears from a root, which tells a child only with a witness. */
+  /**
+   * Its path, and the other root if it hears from a root, which tells a child only with a witness.
+   */
   private Set<String> reliedOn(Operation party) {
     Parentage shape = facts.shape();
     Set<String> relied = path(party);

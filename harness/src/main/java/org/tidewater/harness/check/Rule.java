@@ -5,7 +5,8 @@ public enum Rule {
   BOTH_OR_NEITHER("never one leg", "both parties settle, or neither does"),
   BOOKS_MATCH_OUTCOMES("never one leg", "final balances are exactly what settled"),
   OUTCOME_STANDS("never one leg", "an outcome never changes"),
-  TOLD_BY_DEADLINE("deadline", "told by the deadline, or within a descent of an outage of over 3 s"),
+  TOLD_BY_DEADLINE(
+      "deadline", "told by the deadline, or within a descent of an outage of over 3 s"),
   FUNDED_SETTLES("deadline", "a funded trade with time to spare settles"),
   ENDS_FOR_CAUSE("deadline", "expired only near the deadline, cancelled only on request"),
   NOTHING_LEFT("deadline", "after healing nothing is locked or open, and no alarm is up"),
