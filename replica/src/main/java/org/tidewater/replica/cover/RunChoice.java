@@ -16,8 +16,11 @@ final class RunChoice {
 
   private static final int RETRY_MILLIS = 500;
 
-  /** For so long after a failure, entries stay in memory so that the next run needs no base. */
-  private static final int HOLD_MILLIS = 10_000;
+  /**
+   * While the keeper is away, entries stay in memory as long as for a follower, so that the next run
+   * needs no base.
+   */
+  private static final int HOLD_MILLIS = 20_000;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -45,6 +48,8 @@ final class RunChoice {
     this.keeper = member.keeper();
     this.fence = fence;
     this.tags = tags;
+    // The last leader may have been holding entries for the keeper.
+    member.raft().holdAfter(keeper == null ? NEVER : 0);
   }
 
   @Nullable Feed feed() {
@@ -85,7 +90,7 @@ final class RunChoice {
   /** No tag is offered twice, so one that will not do takes a new run. */
   void turnAnew(long nowMillis) {
     if (feedOfCover() != null) {
-      dropFeed(nowMillis);
+      dropFeed();
     }
     demandTurnBy(nowMillis + Feed.PATIENCE_MILLIS);
   }
@@ -104,7 +109,7 @@ final class RunChoice {
   void turned(boolean covers, long nowMillis) {
     obstacle = covers ? null : obstacle;
     if (feed != null && !feed.opens()) {
-      dropFeed(nowMillis);
+      dropFeed();
       feedNotBeforeMillis = nowMillis + RETRY_MILLIS;
     }
     cancelTurn();
@@ -140,7 +145,7 @@ final class RunChoice {
       boolean hurried =
           resumes ? end == Feed.Stage.SHUT || isLate : mustTurn() && turnByMillis > nowMillis;
       feedNotBeforeMillis = hurried ? 0 : nowMillis + RETRY_MILLIS;
-      dropFeed(nowMillis);
+      dropFeed();
       mayResume = resumes && end == Feed.Stage.FAILED;
       if (end == Feed.Stage.TAKEN && resumes) {
         cancelTurn();
@@ -165,10 +170,7 @@ final class RunChoice {
     return protection.isCovered() && (!mustTurn() || mayResume);
   }
 
-  void dropFeed(long nowMillis) {
-    if (feed != null && feed.found() != null) {
-      heldUntilMillis = nowMillis + HOLD_MILLIS;
-    }
+  void dropFeed() {
     endFeed();
     fence.askAgain();
     levelSinceMillis = NEVER;
@@ -182,15 +184,16 @@ final class RunChoice {
   }
 
   /** While the ledger does not serve. */
-  void rest(long nowMillis) {
-    dropFeed(nowMillis);
+  void rest() {
+    dropFeed();
     member.raft().holdAfter(NEVER);
   }
 
   /** Lets go of entries that no run has come for. Returns when more is due. */
   long step(long nowMillis) {
-    if (nowMillis >= heldUntilMillis && (feed == null || feed.stage() == Feed.Stage.SURVEYING)) {
-      heldUntilMillis = NEVER;
+    boolean isAway = feed == null || feed.found() == null;
+    heldUntilMillis = isAway ? Math.min(heldUntilMillis, nowMillis + HOLD_MILLIS) : NEVER;
+    if (nowMillis >= heldUntilMillis) {
       member.raft().holdAfter(NEVER);
     }
     long due = NEVER;

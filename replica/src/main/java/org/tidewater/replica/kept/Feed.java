@@ -202,7 +202,7 @@ public final class Feed {
             ? from.committed()
             : from.last();
     if (itsBase == null
-        || from.status() == KeptRun.Status.BROKEN
+        || (!opens && from.status() == KeptRun.Status.BROKEN)
         || line.obstacleTo(from) != null
         || !raft.log().continuesFrom(known)) {
       return false;

@@ -73,6 +73,11 @@ public final class SimulatedVault implements Vault {
   }
 
   @Override
+  public boolean isSoundFrom(LedgerName ledger, String file, int record) {
+    return true;
+  }
+
+  @Override
   public void append(LedgerName ledger, String file, byte[] record) {
     if (timeline.micros() >= syncedMicros + SYNC_MICROS) {
       sync();
