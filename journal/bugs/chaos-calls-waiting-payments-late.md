@@ -8,7 +8,8 @@ CI, on another machine. `ChaosCommandTest` ended with `told_by_deadline broken`,
 
 `chaos --seed 7 --seconds 30 --size tiny` broke that rule, and no other. The depository lost power, and eight parties to payments were told up to 33 s late. 0.6.0 passed the same seed.
 
-The test runs seed 1, whose outages usually fall on the custodian and the bank. But a ledger that is still recovering is passed over, and the depository is next in line for both. So we take this for what CI met, though we cannot prove it.
+The test runs seed 1, whose outages usually fall on the custodian and the bank. But a ledger that is still recovering is passed over, and the depository is next in line for both.
+With the test's own process [starved as it was in CI](tests-starved-by-their-nodes.md), seed 1 cut the depository's power at the first try. So we take this for what CI met, though we cannot prove it.
 
 ## Cause
 
