@@ -185,9 +185,6 @@ class MarketClaimTest extends NamedDesks {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "late-notice-gives-one-sided-claim",
-      withExceptions = AssertionError.class)
   void aBuyerThatHasNotHeardOfTheActionLeavesItsSellerNoFalseClaim() {
     net.tamper =
         hop ->
@@ -201,7 +198,7 @@ class MarketClaimTest extends NamedDesks {
     talkLater();
 
     assertAll(Status.SETTLED, sale, purchase);
-    assertThat(claims("alpha")).allMatch(MarketClaim::isInDoubt);
+    assertThat(claims("alpha")).singleElement().matches(MarketClaim::isInDoubt);
   }
 
   @Test

@@ -33,6 +33,11 @@ public interface RecordDates {
     return false;
   }
 
+  /** Whether a record time of this security has passed since then. */
+  default boolean hasRecordSince(Asset security, long millis) {
+    return false;
+  }
+
   /**
    * The outcome of a trade in a security that it {@link #follows}, or of any that went in parts.
    */

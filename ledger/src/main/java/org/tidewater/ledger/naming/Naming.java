@@ -221,11 +221,20 @@ public final class Naming implements Principals, Pacer.Notes {
     return context.seals().hide(markOf(row.client(), row.reference(), row.ownSecret()), ticket);
   }
 
-  /** If a taker gives no time, no record time lies between its issuer's arrival and the match. */
+  /**
+   * A taker that gives no time knew of no record time, perhaps because it had yet to hear. The
+   * match lies between its issuer's arrival and now, so only a record time there leaves it unknown.
+   */
   @Override
   public void strike(int party, Struck struck) {
     InstructionRow row = table.at(party);
-    row.strike(struck.isKnown() ? struck : new Struck(0, row.instructedMillis()));
+    boolean standsAsTold =
+        struck.isKnown()
+            || (row.kind() == Kind.TRADE
+                && context
+                    .recordDates()
+                    .hasRecordSince(row.asset(row.securities()), row.instructedMillis()));
+    row.strike(standsAsTold ? struck : new Struck(0, context.nowMillis()));
   }
 
   /** Every byte of a TAKE costs the pair's channel some of its rate. */
