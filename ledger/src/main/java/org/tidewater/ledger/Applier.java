@@ -3,6 +3,7 @@ package org.tidewater.ledger;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Rebuilding;
@@ -162,7 +163,9 @@ final class Applier {
 
   private void receive(Link link, @Nullable Message message) {
     if (message instanceof Message.Published piece) {
+      BusinessCalendar before = parts.context.rulebook().calendar();
       parts.gazette.receive(link, piece, parts.rebuild.lostUntilMillis());
+      parts.actions.followCalendar(before);
     } else if (message instanceof Message.OfActions word) {
       parts.actions.receive(link, word);
     } else if (!parts.rebuild.receive(link, message)) {

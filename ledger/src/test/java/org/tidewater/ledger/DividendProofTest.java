@@ -22,6 +22,7 @@ import org.tidewater.ledger.command.Revision;
 import org.tidewater.ledger.view.ActionView;
 import org.tidewater.ledger.view.ActionView.Wait;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionStage;
 import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Amount;
@@ -32,6 +33,8 @@ import org.tidewater.protocol.wire.ByteReader;
 
 /** A ledger pays unaided only by positions that it can show it has recorded itself. */
 class DividendProofTest extends ActionFixture {
+  private static final ActionId EARLIER = ActionId.of("DIV-0");
+
   @BeforeEach
   void fundTheIssuer() {
     fundAgent(1_000);
@@ -100,9 +103,21 @@ class DividendProofTest extends ActionFixture {
   }
 
   @Test
-  void aMonthAfterALossAnActionIsPaidUnaided() {
+  void norOneThatIsAnnouncedAMonthLater() {
+    move("alpha", MAIN, OTHER, SHARE, 100);
     rebuild("alpha");
     finishTheRunbook();
+    skipAMonth();
+    announce();
+
+    assertHeld();
+  }
+
+  @Test
+  void aMonthAfterALossASecurityThatHasBeenCheckedIsPaidUnaided() {
+    rebuild("alpha");
+    finishTheRunbook();
+    confirmAnEarlierAction();
     skipAMonth();
     announce();
     payAndWait();
@@ -111,10 +126,50 @@ class DividendProofTest extends ActionFixture {
   }
 
   @Test
+  void butNotWithinThatMonth() {
+    rebuild("alpha");
+    finishTheRunbook();
+    confirmAnEarlierAction();
+    announce();
+
+    assertHeld();
+  }
+
+  @Test
+  void norIfTheCheckFoundWrongPositions() {
+    move("alpha", MAIN, OTHER, SHARE, 100);
+    rebuild("alpha");
+    finishTheRunbook();
+    confirmAnEarlierAction(
+        new CorporateAction.Correct(EARLIER, MAIN, new Amount(0), Revision.ANY),
+        new CorporateAction.Correct(EARLIER, OTHER, new Amount(100), Revision.ANY));
+    skipAMonth();
+    announce();
+
+    assertHeld();
+  }
+
+  @Test
+  void norIfAnotherLossHasFollowedTheCheck() {
+    rebuild("alpha");
+    finishTheRunbook();
+    confirmAnEarlierAction();
+    backUp();
+    move("alpha", MAIN, OTHER, SHARE, 100);
+    rebuild("alpha");
+    finishTheRunbook();
+    skipAMonth();
+    announce();
+
+    assertHeld();
+  }
+
+  @Test
   void unlessNoDeskHasYetBeenAbleToEnterItsMoves() {
     move("alpha", MAIN, OTHER, SHARE, 100);
     rebuild("alpha");
     net.apply("alpha", new Protecting.Closed());
+    confirmAnEarlierAction();
     skipAMonth();
     announce();
     resume();
@@ -127,6 +182,7 @@ class DividendProofTest extends ActionFixture {
     giveFund("alpha", "fund1", 100);
     rebuild("alpha", "fund1");
     finishTheRunbook();
+    confirmAnEarlierAction();
     skipAMonth();
     announce();
 
@@ -165,6 +221,19 @@ class DividendProofTest extends ActionFixture {
     assertThat(net.apply("cust1", correction)).isEqualTo(Result.DONE);
     assertThat(net.apply("cust1", new CorporateAction.Confirm(ID, Revision.ANY)))
         .isEqualTo(Result.DONE);
+  }
+
+  private void confirmAnEarlierAction(CorporateAction... corrections) {
+    announce(terms(EARLIER));
+    passRecordTime();
+    for (CorporateAction correction : corrections) {
+      assertThat(net.apply("alpha", correction)).isEqualTo(Result.DONE);
+    }
+    assertThat(net.apply("alpha", new CorporateAction.Confirm(EARLIER, Revision.ANY)))
+        .isEqualTo(Result.DONE);
+    net.apply("M", new CorporateAction.Withdraw(EARLIER));
+    net.run();
+    net.restoreTwin("alpha");
   }
 
   private void assertHeld() {

@@ -39,22 +39,6 @@ class KnownDividendIssuesTest extends ActionFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "lost-move-is-forgotten-after-a-month",
-      withExceptions = AssertionError.class)
-  void anAccountThatALostMoveEmptiedIsNotPaidAMonthLater() {
-    move("alpha", MAIN, OTHER, SHARE, 100);
-    rebuild("alpha");
-    resume("alpha");
-    net.tickAt(net.nowMillis + 32 * SettlementDate.DAY_MILLIS);
-    net.pass(1_000);
-    announce();
-    payAndWait();
-
-    assertThat(dividends()).doesNotContainKey("alpha main");
-  }
-
-  @Test
   @ExpectedToFail(value = "gone-child-holds-its-dividend", withExceptions = AssertionError.class)
   void aRebuiltDepositoryFinishesADividendWithoutAChildThatHasLeft() {
     net.fund("payer2", SHARE, 10);

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.Result;
@@ -82,7 +81,21 @@ class RecordDateTest extends ActionFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "retracted-extension-pays-early", withExceptions = AssertionError.class)
+  void oneWhoseChildrenNeverHeardOfTheChangeHasItFromTheCalendarThatComesBack() {
+    extendUnheard();
+    rebuildAndPayByTheRecordAt(firstMillis + 30_000);
+
+    assertThat(dividends()).isEqualTo(Map.of("alpha main", 100L));
+  }
+
+  @Test
+  void ifThatComesTooLateThePayoutAwaitsItsOperator() {
+    extendUnheard();
+    passUntil(firstMillis + 40_000);
+    rebuildAndPayByTheRecordAt(firstMillis);
+  }
+
+  @Test
   void anExtensionThatIsTakenBackLeavesTheAnnouncedPaymentTime() {
     ActionId id = ActionId.of("DIV-2");
     var terms =
@@ -90,6 +103,8 @@ class RecordDateTest extends ActionFixture {
             id, ActionTerms.Type.DIVIDEND, SHARE, EURO, 1, 1, firstMillis, firstMillis + 10_000, 0);
     announce(terms);
     closeAt(firstMillis + 30_000);
+    net.restoreTwin("M");
+    closeAt(firstMillis + 20_000);
     closeAt(firstMillis);
 
     assertThat(net.ledgers.get("M").corporateActions().find(id).terms()).isEqualTo(terms);
@@ -100,6 +115,7 @@ class RecordDateTest extends ActionFixture {
     net.apply("M", new Command.Restrict(null, false, Revision.ANY, true));
     assertThat(view("M").terms()).isEqualTo(at(millis));
     recordMillis = millis;
+    net.pass(1_000);
     payAndWait();
     assertThat(view("M").waitsFor()).isEqualTo(Wait.CONFIRMATION);
     assertThat(dividends()).isEmpty();
@@ -107,6 +123,12 @@ class RecordDateTest extends ActionFixture {
     net.apply("M", new CorporateAction.Confirm(ID, Revision.ANY));
     net.pass(30_000);
     assertAllPaid();
+  }
+
+  private void extendUnheard() {
+    net.hold(hop -> hop.from().equals("M") && !hop.to().equals("C"));
+    closeAt(firstMillis + 30_000);
+    assertThat(view("cust1").terms()).isEqualTo(at(firstMillis));
   }
 
   private void extendAndTrade() {

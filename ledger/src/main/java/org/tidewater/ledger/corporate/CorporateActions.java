@@ -57,6 +57,7 @@ public final class CorporateActions implements RecordDates {
 
   private final Context context;
   private final Book book;
+  private final CheckedSecurities checked;
   private final Watch watch;
   private final Retention retention;
   private final Register register;
@@ -93,7 +94,8 @@ public final class CorporateActions implements RecordDates {
       OwnInstructions instructions) {
     this.context = context;
     this.book = book;
-    watch = new Watch(context);
+    checked = new CheckedSecurities(context);
+    watch = new Watch(context, checked);
     retention = new Retention(context);
     register = new Register(context, book, watch, retention);
     notices = new Notices(context, links, register, children);
@@ -108,7 +110,7 @@ public final class CorporateActions implements RecordDates {
     collector = new Collector(context, book, rebuild, notices, till, sales, debts, instructions);
     fundPayments = new FundPayments(context, book, rebuild, register, notices, till, debts, sales);
     claims = new MarketClaims(context, archive, register);
-    corrections = new Corrections(book, register, payout, certainty);
+    corrections = new Corrections(book, register, payout, certainty, checked);
     reader =
         new ActionReader(context, book, register, notices, depository, payout, till, certainty);
     rebuild.suspense().whenOneComes(this::noteInSuspense);
@@ -178,12 +180,16 @@ public final class CorporateActions implements RecordDates {
     return Result.DONE;
   }
 
-  /** At the depository, which has just published a calendar in place of this one. */
+  /** Follows whatever may have replaced this calendar: a new one, or one that a loss had taken. */
   public void followCalendar(BusinessCalendar before) {
+    if (context.config().role() != Role.DEPOSITORY
+        || context.rulebook().calendar().equals(before)) {
+      return;
+    }
     for (Distribution one : register.open()) {
       Message.Notice moved = depository.movedWithItsCutOff(one, before);
       if (moved != null) {
-        took(notices.replace(moved), one);
+        took(notices.replace(moved, one), one);
       }
     }
   }
@@ -202,7 +208,7 @@ public final class CorporateActions implements RecordDates {
       claims.heard(one);
     }
     if (context.config().role().isRoot()) {
-      depository.took(one);
+      depository.took(one, known);
     }
     wake();
   }
@@ -295,6 +301,9 @@ public final class CorporateActions implements RecordDates {
     watch.noteLoss(register.open());
     for (Distribution one : register.open()) {
       one.isApproved = false; // It may have been withdrawn since.
+      if (depository.mayHaveLostAMoveOf(one)) {
+        one.doubt(Distribution.Doubt.SETTLEMENTS);
+      }
       one.isRedone |= context.loss().isRebuilt() && one.stage() == ActionStage.DUE;
       wake();
     }
@@ -357,6 +366,15 @@ public final class CorporateActions implements RecordDates {
   @Override
   public boolean isInClaimPeriod(Asset security) {
     return claims.isInClaimPeriod(security);
+  }
+
+  @Override
+  public boolean hasRecordSince(Asset security, long millis) {
+    Collection<Distribution> its = register.on(security);
+    return its != null
+        && its.stream()
+            .mapToLong(one -> one.terms().recordMillis())
+            .anyMatch(record -> millis <= record && record < context.nowMillis());
   }
 
   @Override
@@ -545,7 +563,7 @@ public final class CorporateActions implements RecordDates {
   }
 
   public long heapBytes() {
-    return register.heapBytes() + notices.heapBytes() + claims.heapBytes();
+    return register.heapBytes() + notices.heapBytes() + claims.heapBytes() + checked.heapBytes();
   }
 
   /** They follow the book and the suspense. */
@@ -556,6 +574,8 @@ public final class CorporateActions implements RecordDates {
             () -> Frozen.inOrder(register.freeze(), Frozen.copyOf(this::write)),
             this::restore),
         retention.section(),
+        checked.section(),
+        depository.section(),
         claims.section());
   }
 

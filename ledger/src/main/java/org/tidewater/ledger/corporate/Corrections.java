@@ -12,7 +12,7 @@ import org.tidewater.ledger.view.ActionView.Wait;
 import org.tidewater.protocol.value.ActionStage;
 
 /** An operator's word on positions that the books cannot be sure of. */
-record Corrections(Book book, Register register, Payout payout, Certainty certainty) {
+record Corrections(Book book, Register register, Payout payout, Certainty certainty, CheckedSecurities checked) {
   /** Null if it would change something. */
   @Nullable Result judge(Distribution one, CorporateAction.Correct request) {
     AccountPath account = request.account();
@@ -72,11 +72,13 @@ record Corrections(Book book, Register register, Payout payout, Certainty certai
         () -> one.positions().correct(book.get(request.account()), request.position().units()));
     one.doubt(
         request.account().isOmnibus() ? Distribution.Doubt.SETTLEMENTS : Distribution.Doubt.MOVES);
+    checked.noteCorrected(one.terms());
     one.revision = one.revision.next();
   }
 
   void confirm(Distribution one) {
     one.isConfirmed = true;
+    checked.noteConfirmed(one.terms());
     one.revision = one.revision.next();
   }
 }

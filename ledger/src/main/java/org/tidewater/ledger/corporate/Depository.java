@@ -16,8 +16,10 @@ import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.rulebook.Instrument;
 import org.tidewater.ledger.seal.HolderCode;
+import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.message.Message;
+import org.tidewater.protocol.value.ActionId;
 import org.tidewater.protocol.value.ActionStage;
 import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Asset;
@@ -37,6 +39,9 @@ final class Depository {
 
   /** The {@link HolderCode} of the one child that buys each voucher. */
   private final Map<Asset, Integer> payers = new TreeMap<>();
+
+  /** The announced payment times that a moved record time has reached, and may leave again. */
+  private final Map<ActionId, Long> overtakenPayments = new TreeMap<>();
 
   /** The first record time that is still to be reached. */
   private long nextRecordMillis = Timers.NEVER;
@@ -134,21 +139,36 @@ final class Depository {
             && millis != oldMillis
             && millis > context.nowMillis() + context.ladder().furthestCutoffMillis()
         ? sealed(
-            recordedAt(one.terms(), millis),
+            recordedAt(one.terms(), millis, overtakenPayments.getOrDefault(one.id(), statedPaymentOf(one.terms()))),
             ActionStage.ANNOUNCED,
             one.notice.series(),
             payerIn(one.notice).orElseThrow())
         : null;
   }
 
+  /** The calendar that these books have may be the older one, and no child need know the newer. */
+  boolean mayHaveLostAMoveOf(Distribution one) {
+    BusinessCalendar calendar = context.rulebook().calendar();
+    long millis = one.terms().recordMillis();
+    return context.config().role().isRoot()
+        && context.loss().isRebuilt()
+        && one.stage() == ActionStage.ANNOUNCED
+        && millis == calendar.recordMillis(calendar.dayAt(millis));
+  }
+
   /** Whether a change of the calendar could have made the one from the other. */
   static boolean isMoved(ActionTerms from, ActionTerms to) {
     return Math.abs(to.recordMillis() - from.recordMillis()) < SettlementDate.DAY_MILLIS
-        && recordedAt(from, to.recordMillis()).equals(to);
+        && (recordedAt(from, to.recordMillis(), statedPaymentOf(from)).equals(to)
+            || recordedAt(to, from.recordMillis(), statedPaymentOf(to)).equals(from));
   }
 
-  private static ActionTerms recordedAt(ActionTerms terms, long millis) {
-    boolean isPaidAtOnce = terms.paymentMillis() == terms.recordMillis();
+  /** 0 if it is paid as soon as it is recorded. */
+  private static long statedPaymentOf(ActionTerms terms) {
+    return terms.paymentMillis() == terms.recordMillis() ? 0 : terms.paymentMillis();
+  }
+
+  private static ActionTerms recordedAt(ActionTerms terms, long millis, long statedPaymentMillis) {
     return new ActionTerms(
         terms.id(),
         terms.type(),
@@ -157,7 +177,7 @@ final class Depository {
         terms.numerator(),
         terms.denominator(),
         millis,
-        isPaidAtOnce ? millis : Math.max(millis, terms.paymentMillis()),
+        Math.max(millis, statedPaymentMillis),
         terms.exDay());
   }
 
@@ -206,10 +226,15 @@ final class Depository {
   }
 
   /** Follows every notice that the depository has taken. */
-  void took(Distribution one) {
+  void took(Distribution one, @Nullable Distribution known) {
     payers.putIfAbsent(one.voucher(), payerIn(one.notice).orElseThrow());
     if (one.stage() == ActionStage.ANNOUNCED) {
       nextRecordMillis = Math.min(nextRecordMillis, one.terms().recordMillis());
+    }
+    if (one.stage() != ActionStage.ANNOUNCED || statedPaymentOf(one.terms()) != 0) {
+      overtakenPayments.remove(one.id());
+    } else if (known != null && statedPaymentOf(known.terms()) != 0) {
+      overtakenPayments.put(one.id(), known.terms().paymentMillis());
     }
   }
 
@@ -252,6 +277,21 @@ final class Depository {
         .filter(child -> HolderCode.of(child.neighbour()) == code)
         .findFirst()
         .orElse(null);
+  }
+
+  Section section() {
+    return Section.flat(
+        "overtaken-payments",
+        out ->
+            out.writeList(
+                overtakenPayments.entrySet(),
+                (one, _) -> one.getKey().write(out.writeLong(one.getValue()))),
+        in -> {
+          for (int left = in.readCount(); left > 0; left--) {
+            long millis = in.readLong();
+            overtakenPayments.put(ActionId.read(in), millis);
+          }
+        });
   }
 
   void write(ByteWriter out) {

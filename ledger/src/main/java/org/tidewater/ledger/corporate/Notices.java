@@ -114,8 +114,9 @@ final class Notices {
   }
 
   /** At the depository: these terms take the place of the announced ones, here and below. */
-  Distribution replace(Message.Notice notice) {
+  Distribution replace(Message.Notice notice, Distribution known) {
     Distribution one = register.begin(notice);
+    one.doubt(known.doubt);
     tell(notice);
     return one;
   }

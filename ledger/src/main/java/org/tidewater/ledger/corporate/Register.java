@@ -106,7 +106,7 @@ final class Register {
     }
     Distribution one = new Distribution(notice);
     one.positions = new Positions(book, one.terms().security(), context.salt());
-    one.doubt(watch.doubtOf(one.terms().recordMillis()));
+    one.doubt(watch.doubtOf(one.terms()));
     add(one);
     return one;
   }

@@ -6,6 +6,7 @@ import org.tidewater.ledger.book.Receipt;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.corporate.Distribution.Doubt;
 import org.tidewater.ledger.table.Timers;
+import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.SettlementDate;
 import org.tidewater.protocol.wire.ByteReader;
 import org.tidewater.protocol.wire.ByteWriter;
@@ -17,12 +18,13 @@ import org.tidewater.protocol.wire.ByteWriter;
  */
 final class Watch {
   /**
-   * Nothing shows when the desks have entered all their lost moves anew, so they get this long. See
+   * The desks get this long to enter their lost moves anew, whatever an operator has confirmed. See
    * journal/proof-of-positions.md.
    */
   private static final long MENDING_MILLIS = 31 * SettlementDate.DAY_MILLIS;
 
   private final Context context;
+  private final CheckedSecurities checked;
 
   /** No settlement of any security that these books hold has a later cut-off. */
   private long latestCutoffMillis;
@@ -30,8 +32,9 @@ final class Watch {
   /** The time of the latest move, issue or redemption of any security. */
   private long latestMoveMillis;
 
-  Watch(Context context) {
+  Watch(Context context, CheckedSecurities checked) {
     this.context = context;
+    this.checked = checked;
   }
 
   void noteTimeOf(Cause cause) {
@@ -44,11 +47,12 @@ final class Watch {
   }
 
   /** What cannot be proved of an action that is first heard of now. */
-  Doubt doubtOf(long recordMillis) {
+  Doubt doubtOf(ActionTerms terms) {
+    long recordMillis = terms.recordMillis();
     if (latestCutoffMillis > recordMillis) {
       return Doubt.SETTLEMENTS;
     }
-    return latestMoveMillis >= recordMillis || mayLackMoves(recordMillis)
+    return latestMoveMillis >= recordMillis || mayLackMoves(terms)
         ? Doubt.MOVES
         : Doubt.NONE;
   }
@@ -59,14 +63,14 @@ final class Watch {
   }
 
   private boolean followsTheLoss(Distribution one) {
-    long recordMillis = one.terms().recordMillis();
-    return context.loss().fromMillis() <= recordMillis && mayLackMoves(recordMillis);
+    return context.loss().fromMillis() <= one.terms().recordMillis() && mayLackMoves(one.terms());
   }
 
   /** No desk can enter a move anew while the ledger is still drained after its loss. */
-  private boolean mayLackMoves(long recordMillis) {
+  private boolean mayLackMoves(ActionTerms terms) {
     return context.loss().epoch() != 0
-        && (recordMillis <= context.loss().untilMillis() + MENDING_MILLIS
+        && (!checked.has(terms.security())
+            || terms.recordMillis() <= context.loss().untilMillis() + MENDING_MILLIS
             || (context.closures().isDraining() && context.closures().keepsAllPostings()));
   }
 

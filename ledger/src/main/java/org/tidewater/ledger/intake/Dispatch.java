@@ -107,9 +107,7 @@ public record Dispatch(
   private Result publish(Command.Publish change) {
     BusinessCalendar before = context.rulebook().calendar();
     Result result = publisher.publish(change);
-    if (!context.rulebook().calendar().equals(before)) {
-      actions.followCalendar(before);
-    }
+    actions.followCalendar(before);
     return result;
   }
 
