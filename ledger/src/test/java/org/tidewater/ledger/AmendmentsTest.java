@@ -12,6 +12,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -69,6 +70,39 @@ class AmendmentsTest extends NamedDesks {
     assertThat(sale.now().standing().priority()).isEqualTo(priority);
     next.priorityRevision = Revision.ANY;
     assertThat(next.amend(sale, 1)).as("a copy").isInstanceOf(Result.Accepted.class);
+  }
+
+  @Test
+  void oneThatNamesNoReallocationMustKeepItsAccounts() {
+    AccountPath other = new AccountPath("fund/other");
+    net.apply("alpha", new Command.Open(other));
+    Handle sale = sale().shares(11).send();
+    Order.Settle first = (Order.Settle) sale.first.order();
+    Split cash = Split.of(TestNetwork.EURO, first.cash().leg().amount(), other);
+    Order.Settle stale = sale().with(draft -> draft.amendment = 1).order();
+    BiFunction<Order, Long, Result> send =
+        (order, afterRefusal) ->
+            net.apply(
+                "alpha",
+                new Command.Instruct(
+                    TestNetwork.CLIENT,
+                    sale.first.reference(),
+                    order,
+                    net.drawSecret(),
+                    1,
+                    net.drawTag(stale),
+                    afterRefusal));
+    send.apply(Reallocation.of(first, 1, first.securities(), cash), 0L);
+
+    assertThat(send.apply(stale, 0L))
+        .isEqualTo(new Result.Refused(Refusal.REVISION_CONFLICT, Field.REALLOCATION));
+    assertThat(((Order.Settle) sale.now().order()).cash()).isEqualTo(cash);
+
+    send.apply(Reallocation.of(first, 2, first.securities(), first.cash()), 0L);
+    assertThat(send.apply(stale, 0L)).as("a late copy").isInstanceOf(Result.Refused.class);
+    assertThat(send.apply(stale, net.ledgers.get("alpha").lastRefusal(TestNetwork.CLIENT)))
+        .isInstanceOf(Result.Accepted.class);
+    assertThat(sale.now().order().amendment()).isEqualTo(1);
   }
 
   @Test

@@ -84,24 +84,6 @@ class KnownAccountIssuesTest extends LostSpanFixture {
     assertThat(holdings()).containsExactly(40L, 0L, 600L);
   }
 
-  /** It is sent as the Java client sends it, with no {@code seen_reallocation}. */
-  @Test
-  @ExpectedToFail(
-      value = "console-amend-undoes-reallocation",
-      withExceptions = AssertionError.class)
-  void anAmendmentThatAReallocationOvertookDoesNotUndoIt() {
-    Order.Settle purchase = byName(Side.RECEIVE, OTHER, ID);
-    Command.Instruct first = instruct("purchase", purchase);
-    var amended = new ByName(new CommonId("exec-2"), 0, 1, 0);
-    Order.Settle amendment = purchase.named(new PartyNames(null, new PartyName("alpha"), amended));
-    assertThat(send(first.with(Reallocation.of(purchase, 1, split(SHARE, 40), purchase.cash()))))
-        .isInstanceOf(Result.Accepted.class);
-
-    send(request("purchase", amendment));
-
-    assertThat(((Order.Settle) lookUp(first).order()).securities()).isEqualTo(split(SHARE, 40));
-  }
-
   @Test
   @ExpectedToFail(value = "pool-hides-revoked-sender", withExceptions = AssertionError.class)
   void aPoolWithAMessageOfARevokedCredentialIsNotApproved() {

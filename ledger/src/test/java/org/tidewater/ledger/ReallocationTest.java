@@ -120,7 +120,8 @@ class ReallocationTest extends NamedDesks {
     assertThat(((Order.Settle) sale.now().order()).securities())
         .isEqualTo(on(SHARE, 10, sellers.get(2)));
 
-    assertTaken(sale().shares(11).amend(sale, 1));
+    Order.Settle amendment = sale().shares(11).with(draft -> draft.amendment = 1).order();
+    assertTaken(send(sale, amendment.remarked(amendment.remarks().seeingReallocation(2))));
     assertRepeat(send(sale, (Order.Settle) sale.first.order()));
     assertRefused(reallocate(sale, 3, split(SHARE, 10), cash), Refusal.ONLY_ACCOUNTS);
   }

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.Objects;
 import org.tidewater.api.client.BatchCall.Overload;
 import org.tidewater.api.json.ApiException;
 import org.tidewater.api.json.BalancePage;
@@ -93,8 +94,24 @@ public final class LedgerClient implements AutoCloseable {
    * unanswered copy took effect, that one's receipt is given.
    */
   public CompletableFuture<Receipt> instructAfresh(Supplier<InstructionRequest> instruction) {
+    return instructAfresh(new Query("instructions"), instruction);
+  }
+
+  /**
+   * Gives an unmatched instruction these terms. It fails with {@code revision_conflict} if its
+   * accounts have changed since the look-up that gave {@code seen}.
+   */
+  public CompletableFuture<Receipt> amend(InstructionState seen, InstructionRequest terms) {
+    Integer accounts = Objects.requireNonNull(seen.instruction()).reallocation();
+    Query query =
+        new Query("instructions").with("seen_reallocation", accounts == null ? 0 : accounts);
+    return instructAfresh(query, () -> seen.amendedTo(terms));
+  }
+
+  private CompletableFuture<Receipt> instructAfresh(
+      Query query, Supplier<InstructionRequest> instruction) {
     Supplier<byte[]> body = () -> Json.MAPPER.writeValueAsBytes(instruction.get());
-    return Call.newTry(session, Session.Lane.WRITES, new Query("instructions"), Duration.ZERO)
+    return Call.newTry(session, Session.Lane.WRITES, query, Duration.ZERO)
         .thenCompose(path ->
             new Call<Receipt>(session, Session.Lane.WRITES, path, body.get(), RECEIPT)
                 .rewriting(body)

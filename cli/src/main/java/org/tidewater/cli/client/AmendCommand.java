@@ -66,8 +66,9 @@ public final class AmendCommand extends LedgerCommand {
     // A second run finds its own change made, and only repeats it.
     InstructionRequest typed = fromNow(terms.over(current));
     InstructionRequest wanted = rulesFor(typed, client).plainest(typed);
-    InstructionRequest request = wanted.equals(current) ? current : state.amendedTo(wanted);
-    Receipt receipt = client.instructAfresh(() -> request).join();
+    Receipt receipt =
+        (wanted.equals(current) ? client.instructAfresh(() -> current) : client.amend(state, wanted))
+            .join();
     print(receipt, DocumentText.of(receipt));
     return !receipt.status().isFinal() || receipt.status() == InstructionStatus.SETTLED;
   }

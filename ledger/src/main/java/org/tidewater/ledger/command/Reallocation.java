@@ -1,6 +1,7 @@
 package org.tidewater.ledger.command;
 
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.protocol.value.Leg;
 import org.tidewater.protocol.wire.ByteReader;
@@ -29,10 +30,28 @@ public record Reallocation(int number, int first) {
     return new Reallocation(0, number + 1);
   }
 
-  /** Whether an amendment would undo a change of accounts that its sender had not seen. */
+  /**
+   * Whether an amendment would undo a change of accounts that its sender had not seen. One that
+   * does not say what it saw can show that only by keeping the accounts.
+   */
   public static boolean wouldBeUndone(Order current, Order.Settle amendment) {
     Reallocation said = amendment.remarks().reallocation();
-    return !said.equals(NONE) && !said.equals(seen(current.reallocation()));
+    if (!said.equals(NONE)) {
+      return !said.equals(seen(current.reallocation()));
+    }
+    return current.reallocation() > 0
+        && current instanceof Order.Settle own
+        && !(keeps(own.securities(), amendment.securities()) && keeps(own.cash(), amendment.cash()));
+  }
+
+  /** A block's shares count too, since a reallocation may have changed nothing else. */
+  private static boolean keeps(@Nullable Split own, @Nullable Split next) {
+    if (own == null || next == null) {
+      return true;
+    }
+    return own.allocations().size() == 1 && next.allocations().size() == 1
+        ? Objects.equals(own.accountAt(0), next.accountAt(0))
+        : Set.copyOf(own.allocations()).equals(Set.copyOf(next.allocations()));
   }
 
   /** The request that gives an instruction with these terms those accounts. */

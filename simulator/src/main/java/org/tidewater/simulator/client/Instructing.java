@@ -3,6 +3,11 @@ package org.tidewater.simulator.client;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.tidewater.ledger.LedgerReader;
+import org.tidewater.ledger.command.Field;
+import org.tidewater.ledger.command.Instruction;
+import org.tidewater.simulator.layout.Cluster;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Order;
@@ -16,6 +21,7 @@ import org.tidewater.simulator.world.World;
 
 /** The tries at one instruction, or at one amendment of it. */
 final class Instructing implements SimulatedCall.Caller {
+  private final Cluster cluster;
   private final World world;
   private final ClientHistory history;
   private final SimulatedParty party;
@@ -25,14 +31,20 @@ final class Instructing implements SimulatedCall.Caller {
   private final Dice entropy;
   private final Dice tags;
 
+  /** What its client looked up once a reallocation had overtaken this amendment, if one has. */
+  private Order.@Nullable Settle renewed;
+
+  private long afterRefusal;
+
   Instructing(
-      World world,
+      Cluster cluster,
       ClientHistory history,
       SimulatedParty party,
       Supplier<Order> order,
       BooleanSupplier bids,
       Dice dice) {
-    this.world = world;
+    this.cluster = cluster;
+    this.world = cluster.world();
     this.history = history;
     this.order = order;
     this.bids = bids;
@@ -59,10 +71,11 @@ final class Instructing implements SimulatedCall.Caller {
         new Command.Instruct(
             client,
             party.reference(),
-            order.get(),
+            renewed != null ? renewed : order.get(),
             secret,
             entropy.nextLong(),
-            bids.getAsBoolean() ? new Tag(tags.nextLong()) : Tag.NONE));
+            bids.getAsBoolean() ? new Tag(tags.nextLong()) : Tag.NONE,
+            afterRefusal));
   }
 
   @Override
@@ -78,8 +91,29 @@ final class Instructing implements SimulatedCall.Caller {
   @Override
   public boolean isPutOff(List<Result> results) {
     return results.getFirst() instanceof Result.Refused refused
-        && refused.reason() == Refusal.ATTEMPT_UNDER_WAY
+        && (refused.reason() == Refusal.ATTEMPT_UNDER_WAY || looksAgainAfter(refused))
         && world.timeline().wallMillis() < ((Order.Settle) order.get()).deadline().epochMillis();
+  }
+
+  /** An overtaken amendment is tried anew, and says which accounts it replaces. */
+  private boolean looksAgainAfter(Result.Refused refused) {
+    boolean isOvertaken =
+        (refused.reason() == Refusal.REVISION_CONFLICT && refused.field() == Field.REALLOCATION)
+            || (renewed != null && refused.reason() == Refusal.REFERENCE_REFUSED);
+    if (!isOvertaken
+        || !(order.get() instanceof Order.Settle amendment)
+        || amendment.reallocation() > 0) {
+      return false;
+    } else if (!cluster.replicas(party.ledger()).isEmpty()) {
+      LedgerReader books = cluster.books(party.ledger());
+      ClientId client = ClientHistory.client(party.ledger());
+      Instruction seen = books.lookUpBriefly(client, party.reference());
+      int accounts = seen == null ? 0 : seen.order().reallocation();
+      renewed = amendment.remarked(amendment.remarks().seeingReallocation(accounts));
+      party.amending(renewed);
+      afterRefusal = books.lastRefusal(client);
+    }
+    return true;
   }
 
   @Override

@@ -182,7 +182,7 @@ public final class SimulatedClients {
 
   private SimulatedCall callFor(SimulatedParty party, Supplier<Order> order, long patienceMillis) {
     Dice own = nextDice(party.reference().value());
-    Instructing caller = new Instructing(cluster.world(), history, party, order, () -> bids, own);
+    Instructing caller = new Instructing(cluster, history, party, order, () -> bids, own);
     return new SimulatedCall(cluster, history, faults, party.ledger(), own, patienceMillis, caller)
         .inEpoch(epochs.getOrDefault(party.ledger(), 0L))
         .firstToLeader(staysWithLeaders);
