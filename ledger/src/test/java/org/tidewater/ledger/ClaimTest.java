@@ -8,11 +8,11 @@ import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import java.util.List;
 import java.util.stream.Stream;
+import org.tidewater.ledger.command.ApprovalRule;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
@@ -46,6 +46,9 @@ import org.tidewater.protocol.value.Ticket;
 
 /** An old request takes the legs that it settled, and does nothing else. */
 class ClaimTest extends LostSpanFixture {
+  private static final ClientId SECOND = new ClientId("second");
+  private static final Result AWAITS = refused(Refusal.AWAITS_APPROVAL);
+
   @ParameterizedTest
   @CsvSource({
     "true, false, beta",
@@ -150,7 +153,8 @@ class ClaimTest extends LostSpanFixture {
 
     assertThat(tries).map(this::claim).containsOnly(refused(Refusal.MAY_BE_ANOTHERS));
     send(new Clearing.Allocate(hash, SHARE, OTHER));
-    assertThat(claim(tries.getFirst())).isEqualTo(refused(Refusal.MAY_BE_ANOTHERS));
+    assertThat(tries).map(this::claim).containsOnly(refused(Refusal.MAY_BE_ANOTHERS));
+    send(new Clearing.Allocate(hash, EURO, MAIN));
     assertSettled(claim(tries.getLast()));
 
     assertThat(holdings()).containsExactly(0L, 40L, 600L);
@@ -171,6 +175,22 @@ class ClaimTest extends LostSpanFixture {
 
     assertThat(lookUp(tries.getFirst()))
         .matches(mistake -> mistake == null || mistake.status() == Status.LOST);
+    assertSettled(claim(tries.getLast()));
+    assertThat(holdings()).containsExactly(0L, 40L, 600L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void norIfOnlyTheirSharedAccountHasBeenAllocated(boolean byTicket, boolean firstIsInTheBackup) {
+    List<Command.Instruct> tries = cancelAndReplace(byTicket, firstIsInTheBackup);
+    HashLock hash = lookUp(tries.getLast()).hash();
+    lose("beta bank2");
+
+    assertThat(tries).map(this::claim).containsOnly(refused(Refusal.MAY_BE_ANOTHERS));
+    send(new Clearing.Allocate(hash, EURO, MAIN));
+    assertThat(tries).map(this::claim).containsOnly(refused(Refusal.MAY_BE_ANOTHERS));
+
+    send(new Clearing.Allocate(hash, SHARE, OTHER));
     assertSettled(claim(tries.getLast()));
     assertThat(holdings()).containsExactly(0L, 40L, 600L);
   }
@@ -241,7 +261,9 @@ class ClaimTest extends LostSpanFixture {
     publish(new Bulletin.Listed(List.of(new Instrument(Asset.of("GB0002634946"), false)), true));
     lose("beta");
     send(new Command.Restrict(null, true, Revision.ANY));
-    send(new Approving.SetRule(FOUR_EYES, Revision.ANY));
+    var allButMoves =
+        new ApprovalRule(true, true, false, List.of(new ApprovalRule.Ceiling(EURO, new Amount(0))));
+    send(new Approving.SetRule(allButMoves, Revision.ANY));
     cancel(purchase);
 
     assertSettled(claim(purchase));
@@ -269,16 +291,51 @@ class ClaimTest extends LostSpanFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "claim-changes-approved-accounts", withExceptions = AssertionError.class)
   void underFourEyesItsMakerAloneCannotChooseOtherAccounts() {
     Order.Settle order = order(Side.RECEIVE, MAIN).withTicket(alphasTicket());
     Command.Instruct purchase = instruct("one", order);
     lose("beta");
     send(new Approving.SetRule(FOUR_EYES, Revision.ANY));
 
-    var _ = claim(purchase.with(order(Side.RECEIVE, OTHER).withTicket(order.ticket())));
+    Command.Instruct other = purchase.with(order(Side.RECEIVE, OTHER).withTicket(order.ticket()));
 
+    assertThat(List.of(other, other)).map(this::claimAsItsMaker).containsOnly(AWAITS);
+    assertThat(decide(CLIENT, true)).isEqualTo(refused(Refusal.OWN_PROPOSAL));
+    assertThat(decide(SECOND, false)).isEqualTo(Result.DONE);
+    assertThat(claim(other)).isEqualTo(refused(Refusal.NOT_APPROVED));
     assertThat(beta().rebuild().suspense().size()).isEqualTo(2);
+
+    assertThat(claim(purchase)).isEqualTo(AWAITS);
+    net.restoreTwin("beta");
+    assertThat(decide(SECOND, true)).isEqualTo(Result.DONE);
+    assertThat(holdings()).containsExactly(40L, 0L, 600L);
+    assertSettled(claim(purchase));
+  }
+
+  @Test
+  void butNobodyIsAskedAboutAClaimThatFindsNothingOrWhoseLegsAreAllocated() {
+    Command.Instruct purchase =
+        instruct("one", order(Side.RECEIVE, MAIN).withTicket(alphasTicket()));
+    HashLock hash = lookUp(purchase).hash();
+    lose("beta");
+    send(new Approving.SetRule(FOUR_EYES, Revision.ANY));
+    send(new Clearing.Allocate(hash, EURO, MAIN));
+    send(new Clearing.Allocate(hash, SHARE, MAIN));
+
+    assertThat(claim(request("unsent", byName(Side.RECEIVE, MAIN, ID))))
+        .isEqualTo(refused(Refusal.NOTHING_TO_CLAIM));
+    assertSettled(claim(purchase));
+  }
+
+  private Result claimAsItsMaker(Command.Instruct request) {
+    return send(new Access.FromFile(CLIENT, Rights.TRADER, new Command.Claim(request)));
+  }
+
+  private Result decide(ClientId person, boolean approves) {
+    var waiting = beta().proposals().waiting("", net.nowMillis).toList();
+    assertThat(waiting).hasSize(1);
+    var word = new Approving.Decide(waiting.getFirst().id(), approves);
+    return send(new Access.FromFile(person, Rights.TRADER, word));
   }
 
   @Test

@@ -189,9 +189,14 @@ public final class Reception implements Clerk {
 
   @Override
   public Result carryOut(Command.Request request, @Nullable Grant signer) {
-    return request instanceof Command.Provided condition
-        ? check(condition)
-        : dispatch.carryOut(request, signer);
+    if (request instanceof Command.Provided condition) {
+      return check(condition);
+    }
+    Result result = dispatch.carryOut(request, signer);
+    if (request instanceof Command.Claim claim) {
+      pools.followClaim(claim, result);
+    }
+    return result;
   }
 
   private Result check(Command.Provided condition) {

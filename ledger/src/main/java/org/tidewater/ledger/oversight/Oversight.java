@@ -94,6 +94,7 @@ public final class Oversight {
     return switch (request) {
       case Command.Instruct sent when sent.order() instanceof Order.Settle order ->
           settle(sent, order, sender);
+      case Command.Claim claim -> claim(claim, sender);
       case Command.InOrder items -> begin(items);
       case Control control -> control(control, sender);
       case Approving.Decide word -> decide(word, sender);
@@ -222,6 +223,28 @@ public final class Oversight {
         || proposals.stopping(request.client(), request.reference(), context.nowMillis()) != null;
   }
 
+  /**
+   * Whether a claim must wait before it books legs to accounts that only its sender has named. That
+   * could stand for a move, and the books have lost any approval of the instruction.
+   */
+  public boolean stops(Command.Claim claim) {
+    Proposal asked = proposals.find(Proposal.idOf(claim), context.nowMillis());
+    return asked == null ? proposals.rule().moves() : asked.state() != Proposal.State.APPROVED;
+  }
+
+  private Result claim(Command.Claim claim, Sender sender) {
+    Result result = carryOut(claim, sender);
+    if (!result.equals(AWAITS)) {
+      return result;
+    }
+    Proposal asked = proposals.find(Proposal.idOf(claim), context.nowMillis());
+    adopt(asked, claim, sender);
+    if (asked == null) {
+      return propose(claim, sender);
+    }
+    return asked.state() == Proposal.State.REJECTED ? REJECTED : AWAITS;
+  }
+
   /** An instruction has its outcome, so its request gives up its place. */
   public void ended(ClientId client, Reference reference) {
     Proposal asked = proposals.stopping(client, reference, context.nowMillis());
@@ -334,7 +357,8 @@ public final class Oversight {
   }
 
   private Result propose(Command.Request request, Sender sender) {
-    if (!proposals.makeRoom(request instanceof Command.Instruct)) {
+    if (!proposals.makeRoom(
+        request instanceof Command.Instruct || request instanceof Command.Claim)) {
       return FULL;
     } else if (request instanceof Command.Instruct && !context.memory().hasRoomForInstruction()) {
       return new Result.Refused(Refusal.MEMORY_FULL, Field.NONE);
@@ -422,6 +446,9 @@ public final class Oversight {
           .get()
           .markApproved(
               client, reference, requireNonNull(standing).cause() == Standing.Cause.APPROVAL);
+    } else if (proposal.request() instanceof Command.Claim) {
+      // The books ask whether it is approved. If they put it off, its desk's next copy acts.
+      proposals.put(proposal.in(Proposal.State.APPROVED, Long.MAX_VALUE));
     }
     return carryOut(asApproved(proposal.request()), proposal.maker());
   }

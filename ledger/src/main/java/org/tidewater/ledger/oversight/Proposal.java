@@ -65,6 +65,7 @@ public record Proposal(
   public boolean isFor(Rights rights, Subtree subtree) {
     boolean forTraders =
         request instanceof Command.Cancel
+            || request instanceof Command.Claim
             || (request instanceof Command.Instruct instruct
                 && instruct.order() instanceof Order.Move);
     return subtree.covers(maker.subtree()) && (forTraders || rights == Rights.OPERATOR);
@@ -132,6 +133,7 @@ public record Proposal(
         instruct.reference().write(out);
         OrderCodec.write(instruct.order().simplified(), out);
       }
+      case Command.Claim claim -> out.writeByte(5).writeString(idOf(claim.request()));
       case Access.Issue issue -> issue.grant().write(out.writeByte(2));
       case Carding.Add add -> add.card().write(out.writeByte(3));
       default -> CommandCodec.write(request, out.writeByte(4));

@@ -100,8 +100,6 @@ public final class Pools {
               : null;
     } else if (table.wasEverUsed() && request instanceof Control control) {
       own = control(control, sender);
-    } else if (request instanceof Command.Claim claim) {
-      own = claim(claim, sender);
     }
     return own != null ? own : oversight.serve(request, sender);
   }
@@ -148,13 +146,12 @@ public final class Pools {
    * Parts that came in the lost span lead to their block again. So do any that were sent again
    * before the claim, and have been waiting since.
    */
-  private Result claim(Command.Claim claim, Sender sender) {
-    Result result = oversight.serve(claim, sender);
+  public void followClaim(Command.Claim claim, Result result) {
     Command.Instruct block = claim.request();
     WaitingPool waiting = table.find(block.client(), block.reference());
     boolean isGathered = Pooling.isGathered(block.order());
     if (!(result instanceof Result.Accepted) || (waiting == null && !isGathered)) {
-      return result;
+      return;
     }
     archive.seed(block.entropy());
     if (waiting != null && !isLost()) {
@@ -175,7 +172,6 @@ public final class Pools {
         useUp(block.client(), reference);
       }
     }
-    return result;
   }
 
   private @Nullable Result ifIdOfAPool(Command.Instruct sent) {

@@ -3,6 +3,7 @@ package org.tidewater.ledger.recovery;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Optional;
+import org.tidewater.ledger.oversight.Oversight;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.command.Abridgement;
@@ -38,6 +39,7 @@ public record Claims(
     Driver driver,
     References references,
     Vetting vetting,
+    Oversight oversight,
     LostWork lostWork,
     Traces traces)
     implements OldClaims {
@@ -69,6 +71,7 @@ public record Claims(
           isSame
               && result instanceof Result.Refused no
               && !no.reason().putsOff()
+              && no.reason() != Refusal.AWAITS_APPROVAL
               && no.reason() != Refusal.HALF_FOUND
               && no.reason() != Refusal.MAY_BE_ANOTHERS;
       return known != null && staysLost ? new Result.Accepted(known, false) : result;
@@ -109,7 +112,7 @@ public record Claims(
     Command.Instruct plain = marked(claim.request());
     Secret ifPooled = claim.ifPooled();
     if (ifPooled == null || vetting.checkClaim(plain, order).isPresent()) {
-      return claimNew(plain, order, replaced, claim.isCertain());
+      return claimNew(plain, order, replaced, claim);
     }
     Command.Instruct pooled = marked(claim.request().withSecret(ifPooled));
     OldRequest old = OldRequest.of(pooled, order, context.hasher());
@@ -122,7 +125,7 @@ public record Claims(
           case Traces.OtherAccounts _, Traces.Sought _ -> true;
           case null, default -> false;
         };
-    Result result = claimNew(mayBePooled ? pooled : plain, order, replaced, claim.isCertain());
+    Result result = claimNew(mayBePooled ? pooled : plain, order, replaced, claim);
     if (!mayBePooled
         && result instanceof Result.Refused no
         && no.reason() == Refusal.NOTHING_TO_CLAIM) {
@@ -136,7 +139,7 @@ public record Claims(
       Command.Instruct request,
       Order.Settle order,
       @Nullable InstructionRow replaced,
-      boolean isCertain) {
+      Command.Claim claim) {
     Optional<Result.Refused> unfit = vetting.checkClaim(request, order);
     if (unfit.isPresent()) {
       return unfit.get();
@@ -152,8 +155,10 @@ public record Claims(
       trace = traces.seek(old);
     }
     if (trace instanceof Traces.Legs found && found.isWhole()) {
-      if (found.mayBeAnothers() && !isCertain) {
+      if (found.mayBeAnothers() && !claim.isCertain()) {
         return refuse(Refusal.MAY_BE_ANOTHERS);
+      } else if (choosesAccounts(found) && oversight.stops(claim)) {
+        return refuse(Refusal.AWAITS_APPROVAL);
       }
       archive.seed(request.entropy());
       if (replaced != null) {
@@ -171,6 +176,11 @@ public record Claims(
       return refuse(Refusal.TOO_OLD_TO_TELL);
     }
     return refuse(whyNot(trace));
+  }
+
+  /** What an operator has allocated stays where it is, but a later part may still be in suspense. */
+  private boolean choosesAccounts(Traces.Legs found) {
+    return found.isPart() || found.legs().stream().anyMatch(traces::isInSuspense);
   }
 
   private Result book(InstructionRow row, Traces.Legs found, Command.Instruct request) {

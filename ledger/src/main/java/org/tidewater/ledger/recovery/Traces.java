@@ -185,11 +185,11 @@ public record Traces(
         old.isPart());
   }
 
-  /** Two instructions may share an account, so one leg that went elsewhere rules it out. */
+  /** Two instructions may share one account, so it takes all the legs to tell them apart. */
   private boolean areAllocatedTo(OldRequest old, List<Settlement> legs) {
     List<Settlement> allocated =
         legs.stream().filter(leg -> suspense.allocatedTo(leg) != null).toList();
-    return !allocated.isEmpty()
+    return allocated.stream().map(Settlement::direction).distinct().count() == old.lacking().size()
         && allocated.stream()
             .allMatch(leg -> old.books(leg.direction(), requireNonNull(suspense.allocatedTo(leg))));
   }

@@ -318,6 +318,7 @@ public final class Parties {
             driver,
             references,
             vetting,
+            oversight,
             lostWork,
             traces);
     Intake intake =

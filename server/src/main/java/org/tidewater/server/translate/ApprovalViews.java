@@ -136,6 +136,9 @@ public final class ApprovalViews {
               books.lookUpBriefly(sent.client(), sent.reference()) == null
                   ? text(sent.order())
                   : null;
+          case Command.Claim claim ->
+              "claim a lost settlement%s: %s"
+                  .formatted(claim.isCertain() ? " as certain" : "", text(claim.request().order()));
           case Approving.SetRule change ->
               "set the rule for approvals to "
                   + Json.MAPPER.writeValueAsString(view(change.rule()));
