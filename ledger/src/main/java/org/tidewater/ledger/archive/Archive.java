@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Clients.Client;
 import org.tidewater.ledger.book.Book;
@@ -251,6 +252,11 @@ public final class Archive {
 
   public @Nullable Instruction find(ClientId id, Reference reference, Abridgement abridgement) {
     return find(id, reference, abridgement, Reference::equals);
+  }
+
+  public Stream<Instruction> findAtEveryClient(Reference reference) {
+    return clients.all().stream()
+        .flatMap(client -> Stream.ofNullable(find(client.id, reference, Abridgement.BRIEF)));
   }
 
   public boolean holdsAnySpelling(ClientId id, Reference reference) {

@@ -1,6 +1,10 @@
 package org.tidewater.ledger.intake;
 
 import java.util.Optional;
+import org.tidewater.ledger.book.Trails;
+import org.tidewater.ledger.command.Command;
+import org.tidewater.ledger.command.Reference;
+import org.tidewater.ledger.command.Status;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.Subject;
@@ -16,9 +20,16 @@ import org.tidewater.protocol.value.Leg;
 record Openings(Book book, Archive archive) {
   private record Position(AccountPath account, Leg leg) {
     static @Nullable Position of(Order order) {
+      return (order instanceof Order.Move move && move.opening())
+              || (order instanceof Order.Issue issue && issue.opening())
+          ? creditedBy(order)
+          : null;
+    }
+
+    static @Nullable Position creditedBy(Order order) {
       return switch (order) {
-        case Order.Move move when move.opening() -> new Position(move.to(), move.leg());
-        case Order.Issue issue when issue.opening() -> new Position(issue.account(), issue.leg());
+        case Order.Move move -> new Position(move.to(), move.leg());
+        case Order.Issue issue -> new Position(issue.account(), issue.leg());
         default -> null;
       };
     }
@@ -34,18 +45,34 @@ record Openings(Book book, Archive archive) {
   }
 
   /** The account must be usable. */
-  Optional<Refused> check(Order order) {
-    Position position = Position.of(order);
+  Optional<Refused> check(Command.Instruct request) {
+    Position position = Position.of(request.order());
     if (position == null) {
       return Optional.empty();
     }
-    String booked = archive.noteOn(position.subject());
+    String noted = archive.noteOn(position.subject());
+    String booked = noted != null ? noted : bookedUnder(request.reference(), position);
     if (position.figure().equals(booked)) {
       return Optional.of(new Refused(Refusal.POSITION_BOOKED, Field.NONE));
     }
     return booked != null || book.get(position.account).balance(position.leg.asset()) > 0
         ? Optional.of(new Refused(Refusal.POSITION_CONFLICT, Field.AMOUNT))
         : Optional.empty();
+  }
+
+  /** 0.6.0 kept no note, but the same file gives the same reference to whoever loads it. */
+  private @Nullable String bookedUnder(Reference reference, Position position) {
+    if (book.get(position.account()).trailEnd(Trails.Kind.OUTCOMES) == 0) {
+      return null;
+    }
+    return archive
+        .findAtEveryClient(reference)
+        .filter(done -> done.status() == Status.SETTLED)
+        .map(done -> Position.creditedBy(done.order()))
+        .filter(earlier -> earlier != null && earlier.subject().equals(position.subject()))
+        .map(Position::figure)
+        .findFirst()
+        .orElse(null);
   }
 
   void note(Order booked) {

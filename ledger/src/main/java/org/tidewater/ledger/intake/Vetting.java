@@ -127,7 +127,7 @@ public final class Vetting {
           checkAccount(move.from(), Field.FROM)
               .or(() -> checkAccount(move.to(), Field.TO))
               .or(() -> unless(!move.from().equals(move.to()), Refusal.SAME_ACCOUNT, Field.TO))
-              .or(() -> new Openings(book, archive).check(move))
+              .or(() -> new Openings(book, archive).check(request))
               .or(() -> checkFunds(move.from(), move.leg()));
       case Order.Issue issue ->
           checkRoot(issue.account(), issue.leg())
@@ -138,7 +138,7 @@ public final class Vetting {
                       !Publisher.hasOtherDecimals(book, issue.leg().asset()),
                       Refusal.UNKNOWN_INSTRUMENT,
                       Field.ASSET))
-              .or(() -> new Openings(book, archive).check(issue))
+              .or(() -> new Openings(book, archive).check(request))
               .or(() -> unless(book.hasRoomFor(issue.leg()), Refusal.TOO_LARGE, Field.AMOUNT));
       case Order.Redeem redeem ->
           checkRoot(redeem.account(), redeem.leg())
