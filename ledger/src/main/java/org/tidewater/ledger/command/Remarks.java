@@ -1,5 +1,6 @@
 package org.tidewater.ledger.command;
 
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.tape.Compact;
 import org.tidewater.protocol.wire.ByteReader;
@@ -10,7 +11,7 @@ import org.tidewater.protocol.wire.ByteWriter;
  *
  * @param accruedUnits the part of a trade's cash that is accrued interest, or 0
  * @param priorityRevision as an amendment's sender saw it. A priority that was set since stays
- * @param description its sender's own, which the ledger only keeps and gives back
+ * @param description its sender's own. The ledger gives it back, and reads only the trade's ids
  * @param pool present while it is only a part of a block, or several parts
  * @param parts those that it was gathered from
  * @param partRule only its least part ever leaves the ledger, sealed, and only if it is to split
@@ -24,6 +25,11 @@ public record Remarks(
     PartList parts,
     PartRule partRule,
     Reallocation reallocation) {
+  // As the API's Description writes its line.
+  private static final String BETWEEN_CELLS = "\u001f";
+  private static final int TRADE_ID_CELL = 1;
+  private static final int TRANSACTION_ID_CELL = 2;
+
   public static final Remarks NONE =
       new Remarks(0, Revision.ANY, "", null, PartList.NONE, PartRule.USUAL, Reallocation.NONE);
   public static final int MAX_DESCRIPTION_LENGTH = 500;
@@ -87,6 +93,19 @@ public record Remarks(
   /** A gathered block does, whatever its messages say and however few accounts it comes to have. */
   public boolean refusesParts() {
     return partRule.isWhole() || !parts.equals(PartList.NONE);
+  }
+
+  /** Whether both descriptions give a trade id, or both a unique transaction id, and they differ. */
+  public boolean namesAnotherTradeThan(Remarks other) {
+    if (description.equals(other.description)) {
+      return false;
+    }
+    String[] own = description.split(BETWEEN_CELLS, -1);
+    String[] theirs = other.description.split(BETWEEN_CELLS, -1);
+    return IntStream.of(TRADE_ID_CELL, TRANSACTION_ID_CELL)
+        .filter(cell -> cell < Math.min(own.length, theirs.length))
+        .anyMatch(cell ->
+            !own[cell].isEmpty() && !theirs[cell].isEmpty() && !own[cell].equals(theirs[cell]));
   }
 
   /** What a copy must repeat. Releases up to 0.5.0 kept nothing else of the same request. */

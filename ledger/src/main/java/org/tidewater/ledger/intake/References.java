@@ -93,12 +93,20 @@ public record References(
       Result answer = amendments.answer(earlier, open, request.order());
       return answer != null ? answer : whyBarred(request);
     }
-    if (earlier != null) {
+    if (earlier != null && namesAnotherTrade(earlier.order(), request.order())) {
+      return CONFLICT;
+    } else if (earlier != null) {
       return earlier.order().isRepeatedBy(request.order())
           ? new Result.Accepted(earlier, false)
           : conflict(earlier.order(), request.order());
     }
     return request.reference().isClear() ? TWIN : UNCLEAR;
+  }
+
+  private static boolean namesAnotherTrade(Order earlier, Order later) {
+    return earlier instanceof Order.Settle own
+        && later instanceof Order.Settle again
+        && again.remarks().namesAnotherTradeThan(own.remarks());
   }
 
   /**

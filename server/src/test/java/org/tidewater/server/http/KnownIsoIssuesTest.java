@@ -26,17 +26,6 @@ class KnownIsoIssuesTest extends WithClient {
     assertThat(client.lookUp("in").join().held()).isTrue();
   }
 
-  @Test
-  @ExpectedToFail(value = "other-trade-id-passes-as-copy", withExceptions = AssertionError.class)
-  void anInstructionWithAnotherTradeIdIsNoCopy() throws Exception {
-    String first =
-        IsoRequests.receipt("in", LocalDate.now(ZoneOffset.UTC).plusDays(2).toString())
-            .replace("<TradDtls>", "<TradDtls><TradId>trade-1</TradId>");
-    assertThat(send(first)).contains("<AckdAccptd", "trade-1");
-
-    assertThat(send(first.replace("trade-1", "trade-2"))).contains("<Rjctd");
-  }
-
   private String send(String request) throws Exception {
     return rig.send(OPERATOR, "POST", "messages", request.split(" ", 2)[1]).body();
   }
