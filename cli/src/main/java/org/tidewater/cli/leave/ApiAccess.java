@@ -139,6 +139,19 @@ record ApiAccess(LedgerClient api, String client) implements LedgerAccess {
   }
 
   @Override
+  public boolean reachesDepository() {
+    try {
+      var _ = api.corporateActions().list(null, Consistency.FRESH).join();
+      return true;
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof ApiException no && no.error().code() == ErrorCode.NOT_FRESH) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  @Override
   public Room room() {
     Condition now = api.operator().freshCondition().join();
     return new Room(now.ledger(), now.limits(), requireNonNull(now.used()));

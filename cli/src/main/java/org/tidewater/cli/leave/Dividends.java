@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Tree;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.CorporateAction;
 import org.tidewater.api.json.CorporateAction.Status;
@@ -63,6 +65,27 @@ record Dividends(LedgerAccess old, LedgerAccess next) {
       }
     }
     return left;
+  }
+
+  /**
+   * A custodian that has just upgraded may have yet to hear the notices that it can now pass on. A
+   * transfer of securities brings them, so only a run that makes none asks. It does so before its
+   * first step, or the custodian could time the steps.
+   */
+  Optional<String> whyUnheard() {
+    boolean holdsSecurities =
+        old.holdings(null, Consistency.AS_IT_STANDS).positions().stream()
+            .anyMatch(one -> Asset.of(one.asset()).tree() == Tree.SECURITIES);
+    if (holdsSecurities) {
+      return Optional.empty();
+    } else if (!old.hearsActions()) {
+      return whyUnsure();
+    }
+    return old.reachesDepository()
+        ? Optional.empty()
+        : Optional.of(
+            "%s cannot tell whether it is owed a dividend, since the depository does not answer; run this again once it does"
+                .formatted(old.ledger()));
   }
 
   Optional<String> whyUnsure() {

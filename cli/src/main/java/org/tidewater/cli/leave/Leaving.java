@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.tidewater.api.json.ApiError;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.ErrorCode;
@@ -76,6 +77,7 @@ final class Leaving {
 
   /** Does all that can be done now. Returns what then keeps the move from being complete. */
   List<String> carryOut() throws IOException {
+    Optional<String> unheard = dividends.whyUnheard();
     resume();
     gather();
     // A deadline that was fixed any sooner would tell the parents how long gathering took.
@@ -85,7 +87,7 @@ final class Leaving {
       progress.accept("instructed one transfer for each asset, " + sent + " in all");
       awaitAndSpread();
     }
-    return leftOver();
+    return Stream.concat(unheard.stream(), leftOver().stream()).distinct().toList();
   }
 
   /** Sends nothing more, and spreads what has left already. Returns what is then in transit. */

@@ -80,6 +80,9 @@ interface LedgerAccess {
   /** False if {@link #corporateActions} may lack one that concerns this ledger. */
   boolean hearsActions();
 
+  /** Waits for every notice that the depository has for it. False if that does not answer. */
+  boolean reachesDepository();
+
   Room room();
 
   List<ItemResult<OpenAccount>> open(List<String> accounts);

@@ -97,6 +97,8 @@ final class BareNetwork {
    */
   final Map<String, List<CorporateAction>> actions = new LinkedHashMap<>();
 
+  boolean depositoryAnswers = true;
+
   /** The limits that each ledger reports, where they are not its real ones. */
   final Map<String, Integer> limits = new LinkedHashMap<>();
 
@@ -337,6 +339,11 @@ final class BareNetwork {
     @Override
     public boolean hearsActions() {
       return Conditions.hearsActions(BareNetwork.this.ledger(name));
+    }
+
+    @Override
+    public boolean reachesDepository() {
+      return depositoryAnswers;
     }
 
     @Override

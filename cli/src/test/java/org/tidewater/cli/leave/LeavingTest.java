@@ -299,6 +299,17 @@ class LeavingTest {
   }
 
   @Test
+  void aRunThatTransfersNoSecurityIsCompleteOnlyOnceTheDepositoryHasAnswered() throws IOException {
+    House house = new House(2);
+    house.net.depositoryAnswers = false;
+    assertThat(house.leave()).isEmpty();
+
+    assertThat(house.leave()).singleElement().asString().contains("depository does not answer");
+    house.net.depositoryAnswers = true;
+    assertThat(house.leave()).isEmpty();
+  }
+
+  @Test
   void itKeepsClearOfARecordTimeThatOnlyTheNewLedgerHasHeardOf() throws IOException {
     House house = new House(2, new BareNetwork("old-custodian"));
     house.list("new", CorporateAction.Status.ANNOUNCED, "0");
