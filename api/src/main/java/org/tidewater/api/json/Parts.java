@@ -79,12 +79,15 @@ public record Parts(
         .divide(delivered, cash.scale(), RoundingMode.CEILING);
   }
 
-  /** Such as "900 settled, 700 remaining". */
-  public String text() {
+  /** Such as "900 settled, 700 remaining", for an instruction with this status. */
+  public String text(InstructionStatus status) {
+    // One that ends before its first part has no rest, since all of it has that outcome.
+    boolean hasEndedWhole = status.isFinal() && settled.isEmpty();
+    InstructionStatus end = rest == null && hasEndedWhole ? status : rest;
     return settledQuantity
         + " settled, "
         + remainingQuantity
         + " "
-        + (rest == null ? "remaining" : Json.name(rest));
+        + (end == null ? "remaining" : Json.name(end));
   }
 }

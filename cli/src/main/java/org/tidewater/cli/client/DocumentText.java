@@ -78,7 +78,7 @@ public final class DocumentText {
         + "  "
         + Json.name(outcome.status())
         + matching(outcome.status(), outcome.matching())
-        + (outcome.parts() == null ? "" : "  " + outcome.parts().text());
+        + (outcome.parts() == null ? "" : "  " + outcome.parts().text(outcome.status()));
   }
 
   static String status(InstructionState state) {

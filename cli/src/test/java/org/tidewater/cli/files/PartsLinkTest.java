@@ -91,7 +91,7 @@ class PartsLinkTest {
     assertThat(live.succeed("lookup --ledger alder cut")).contains("60 settled, 40 cancelled");
     assertThat(live.client(BIRCH).events(0, 100).join().events())
         .filteredOn(event -> event.reference().equals("cut"))
-        .map(event -> event.parts().text())
+        .map(event -> event.parts().text(event.status()))
         .containsExactly("60 settled, 40 cancelled");
     assertThat(Message.allIn(live.succeed("advice --ledger alder --after 0")))
         .filteredOn(one -> one.at("AcctOwnrTxId").equals("cut"))

@@ -43,7 +43,7 @@ public sealed interface ServiceAnswer {
           "DCAN",
           state.parts() == null
               ? "it has ended without settling"
-              : "it has ended: " + state.parts().text());
+              : "it has ended: " + state.parts().text(state.status()));
     }
     String underWay = "it takes effect if the attempt that is under way fails";
     return switch (request.asks()) {

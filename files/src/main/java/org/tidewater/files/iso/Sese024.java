@@ -66,7 +66,7 @@ public final class Sese024 {
   }
 
   private static @Nullable String note(InstructionState state, @Nullable String ticket) {
-    return state.parts() == null ? ticket : "PARTS: " + state.parts().text();
+    return state.parts() == null ? ticket : "PARTS: " + state.parts().text(state.status());
   }
 
   /** The same statuses, as a statement gives them. */
@@ -176,7 +176,7 @@ public final class Sese024 {
       out.status(
           path + "/Canc",
           parts.rest() == InstructionStatus.CANCELLED ? "CANI" : "CANS",
-          parts.text());
+          parts.text(state.status()));
     } else if (state.status() == InstructionStatus.CANCELLED) {
       out.status(path + "/Canc", "CANI", null);
     } else if (state.status() == InstructionStatus.EXPIRED) {
@@ -290,7 +290,7 @@ public final class Sese024 {
         out.status(path, code, mark + waiting.text());
       } else {
         reason(out, path, code, mark + waiting.text());
-        reason(out, path, "PART", state.parts().text());
+        reason(out, path, "PART", state.parts().text(state.status()));
       }
     }
   }

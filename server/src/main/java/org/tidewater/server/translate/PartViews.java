@@ -72,6 +72,6 @@ final class PartViews {
     Parts parts = of(instruction);
     return parts == null
         ? ""
-        : " It goes in parts of " + parts.partQuantity() + ": " + parts.text() + ".";
+        : " It goes in parts of " + parts.partQuantity() + ": " + parts.text(InstructionViews.status(instruction.status())) + ".";
   }
 }
