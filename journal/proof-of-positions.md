@@ -17,8 +17,9 @@ Nothing tells a ledger that its desks have entered all their lost moves anew.
 | While the loss's alarm stands, as in 0.6.0 | An operator clears an alarm for other reasons |
 | Until `clear-alarms`, for actions that are announced later | We built this first. Within the hour a tester's desk was slower than its operator, and the wrong account was paid |
 | Until one payout has been confirmed | That says nothing of other securities |
-| Until the first payout of each security has been confirmed | It is the safest. But it needs a stored set, and holds a bond's first coupon years after the loss |
-| **For 31 days, and while the ledger is still drained** | It needs no state. A move that nobody has entered anew after a month is taken to be abandoned |
+| For 31 days, and while the ledger is still drained | We built this second, since it needs no state. It [paid the wrong account](bugs/lost-move-is-forgotten-after-a-month.md) if nobody entered a move anew |
+| Until the first payout of each security has been confirmed | A correction mends one payout and not the accounts, so the next would be wrong again |
+| **For those 31 days, and then for each security until a payout has been confirmed with no correction** | Chosen. It holds a bond's first coupon years after the loss, even if the bond was bought since |
 
 ## Books of 0.6.0
 

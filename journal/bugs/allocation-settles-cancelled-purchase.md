@@ -14,10 +14,10 @@ An institution was lost with its bank. A purchase that was open in the backup ha
 
 ## Fix
 
-Every allocated leg must have gone to that instruction's account for that leg. The plain trade's path does not change.
+All the legs must have been allocated, each to that instruction's account for that leg. One leg is not enough, since it may be the one whose account two instructions share. The plain trade's path does not change.
 
-An allocation names only an account. So it still cannot tell apart two instructions that share the accounts of all the legs allocated so far, and it still outweighs a parent's code. The runbook has the operator allocate each leg before anybody claims again.
+An allocation names only an account. So it cannot tell apart two instructions that have the same accounts for every leg. The money is then where it belongs, whichever of them claims it.
 
 ## Test
 
-`ClaimTest.norIfBothLegsAreAllocatedToItsSuccessor`.
+`ClaimTest.norIfBothLegsAreAllocatedToItsSuccessor` and `norIfOnlyTheirSharedAccountHasBeenAllocated`.

@@ -18,7 +18,7 @@ A record time after the lost span was doubted only if the alarm `rebuilt` or `re
 
 ## Cost
 
-For 31 days after a loss, each payout needs a `confirm`.
+For 31 days after a loss, each payout needs a `confirm`. So may [later ones](lost-move-is-forgotten-after-a-month.md).
 
 ## Test
 

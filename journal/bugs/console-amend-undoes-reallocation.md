@@ -18,14 +18,16 @@ The form asks its user to look again if it would send an account and the account
 
 The number travels in a part of `Reallocation` that an amendment did not use. A field of its own would have needed a ninth flag in the order's encoding. A check in the page alone would have left the race open.
 
+The command `amend` and the Java client's `amend` send the number too. A file has no place for it, and other programs need not know of it. So an amendment that names none is refused if it would change the accounts of a reallocated instruction. That refusal is remembered, since the accounts could change back. To refuse every such amendment would have left files no way to amend a reallocated trade.
+
 Two more forms sent what their user had not meant. Unticking Never in parts did nothing. An Oversight form whose rule could not be read sent its empty fields with no revision.
 
 ## Cost
 
-Five bytes in an amendment that names the number. The command `amend` and the Java client do not name it yet.
+Five bytes in an amendment that names the number. A program that means to change reallocated accounts by an amendment must name it.
 
 ## Test
 
 `ConsoleAmendTest.aNewSecuritiesAccountDoesNotUndoAColleaguesCashAccount` and the two after it, `untickingNeverInPartsTakesItOff`, `AmendmentsTest.oneThatNamesAnEarlierReallocationIsRefused` and `ConsoleFormsTest.aRuleThatCouldNotBeReadIsNotReplacedByTheEmptyForm`.
 
-`KnownAccountIssuesTest.anAmendmentThatAReallocationOvertookDoesNotUndoIt` shows what is still open, and is expected to fail.
+`AmendmentsTest.oneThatNamesNoReallocationMustKeepItsAccounts` covers the other ways in.

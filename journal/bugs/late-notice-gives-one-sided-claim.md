@@ -10,12 +10,14 @@ A buyer was cut off from the depository from before an announcement, and took an
 
 ## Cause
 
-`Naming.struckToTell` leaves the time of the match out of a `TAKE` unless the taker knows of an action. `Naming.strike` then has the issuer go by its own arrival. A taker that runs 0.6.0 tells no time either.
+`Naming.struckToTell` leaves the time of the match out of a `TAKE` unless the taker knows of an action. `Naming.strike` then had the issuer go by its own arrival. A taker that runs 0.6.0 tells no time either.
 
 ## Fix
 
-**None. It is open,** and neither way has been tried. Always sending the time costs every pair's channel some of its rate. An issuer that is told nothing after a record time could list the trade as in doubt, but would be alone in that.
+An issuer that is told no time lists the trade as in doubt, if a record time lies between its own arrival and the `TAKE`'s. Otherwise it goes by the `TAKE`'s arrival, which is also right if it has yet to hear of the action itself.
+
+It is alone in that doubt, so the two lists can still differ. Always sending the time would end that, but [costs a full channel too much](../market-claims.md#what-lost).
 
 ## Test
 
-`MarketClaimTest.aBuyerThatHasNotHeardOfTheActionLeavesItsSellerNoFalseClaim` is expected to fail.
+`MarketClaimTest.aBuyerThatHasNotHeardOfTheActionLeavesItsSellerNoFalseClaim`.

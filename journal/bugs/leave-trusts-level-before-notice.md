@@ -12,6 +12,12 @@ A custodian ran 0.5.0 at a record time, and upgraded while the depository was pa
 
 `Conditions.hearsActions` reads the route's level, which the custodian passes on at its switch. The notices come only once the depository has heard of that level.
 
-## Why it is open
+## Fix
 
-No fix has been tried. The last check of `leave` could ask as far as the depository. Only the script shows it.
+A transfer of securities passes through the depository, and so comes behind its notices. A run that has none to transfer now begins with a fresh read of the actions, which asks as far as the depository. It exits 1 if that does not answer.
+
+The same read at the end of every run would have shown the old custodian how long the last step took, and so how many positions there were.
+
+## Test
+
+`LeavingTest.aRunThatTransfersNoSecurityIsCompleteOnlyOnceTheDepositoryHasAnswered`.

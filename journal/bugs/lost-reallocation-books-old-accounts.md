@@ -20,6 +20,8 @@ A reallocated debit's posting keeps the code. Otherwise the via that a rebuilt p
 
 A receipt makes no lock, and a parent that was lost too has no code. There the claim is the desk's word on its accounts. A lock that 0.6.0 made has the first version's code, whatever its number.
 
+No rule can do better there. Take a receipt that was reallocated in the lost span, and one that was not. A reallocation sends no message, so the backup and every neighbour hold the same bytes in both cases, and so does a claim of the first version. To refuse that claim would refuse every receipt's. A claim of the last version is told afterwards that the accounts need a move. Under four eyes for moves, a [second person](claim-changes-approved-accounts.md) sees the accounts of a claim that the books do not have open.
+
 ## Cost
 
 Four bytes in the posting of a reallocated debit, and one test of a bit for each own debit. A receipt that was open in the backup now waits for its claim.

@@ -16,8 +16,14 @@ Only the position's reference kept it from being booked again, and a reference b
 
 The ledger keeps a note of each opening position by account and asset. See [one reader of set-up files](../set-up-files.md).
 
-Positions that 0.6.0 booked have no note, and that is still open. A tester's script, `messages3/position-of-060-is-issued-again`, has a colleague load one again once its account is empty. A migration could find them among the lasting references.
+Positions that 0.6.0 booked have no note. A tester's script, `messages3/position-of-060-is-issued-again`, had a colleague load one again once its account was empty. The same file gives everybody the same reference, so the ledger now looks for that reference at every client. It does so only for an account that has been used.
+
+One that 0.6.0 booked under another reference is still booked again. It was a plain move then, and nothing tells it from any other.
+
+## Cost
+
+One look-up for each client, for each opening position of an account that has been used.
 
 ## Test
 
-`OpeningPositionsTest`.
+`OpeningPositionsTest` and `OpeningsTest`.

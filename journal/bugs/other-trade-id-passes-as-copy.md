@@ -8,10 +8,16 @@ Our own reading.
 
 A second sese.023 has the `TxId` and terms of the first, but another `TradId`. It is answered as accepted, with the first `TradId`, and only one trade exists.
 
-## Why it is open
+## Cause
 
-A copy is known by its reference and terms, and `TradId` is only a description. No fix has been built.
+A copy was known by its reference and terms, and `TradId` is only a description.
+
+## Fix
+
+An instruction is no copy if both it and the first state a `TradId`, or both a `UnqTxIdr`, and they differ. The rest of a description is not compared, since a later release may read the same message more fully.
+
+A pool's messages are still known by their terms alone. To compare them would read the block for each copy.
 
 ## Test
 
-`KnownIsoIssuesTest.anInstructionWithAnotherTradeIdIsNoCopy` is expected to fail.
+`TradeIdTest`.

@@ -10,12 +10,18 @@ A record date was extended past the dividend's payment time, and the extension w
 
 ## Cause
 
-`Depository.recordedAt` takes equal times to mean that no payment time was stated.
+`Depository.recordedAt` took equal times to mean that no payment time was stated.
 
 ## Fix
 
-None yet. The depository would have to store the announced payment time, and get it back in a rebuild. The right holders are paid, and only after `pay`.
+The depository keeps the announced payment time for as long as a moved record time has overtaken it. A rebuild finds it in the backup's terms.
+
+No notice carries it. So it is still lost if both the announcement and the extension lie in a lost span, and the extension is taken back afterwards.
+
+## Cost
+
+One stored time for each such action.
 
 ## Test
 
-`RecordDateTest.anExtensionThatIsTakenBackLeavesTheAnnouncedPaymentTime`, which is expected to fail.
+`RecordDateTest.anExtensionThatIsTakenBackLeavesTheAnnouncedPaymentTime`.

@@ -199,7 +199,7 @@ public final class DocumentText {
 
   private static String meaning(InstructionState state) {
     return switch (state.status()) {
-      case PARTLY_SETTLED -> ": " + requireNonNull(state.parts()).text();
+      case PARTLY_SETTLED -> ": " + requireNonNull(state.parts()).text(state.status());
       case HELD, SCHEDULED, SHORT, PENDING, LOCKED, OVERDUE, SETTLED -> "";
       case LOST -> ": it was open when the ledger lost work, and has moved nothing in these books";
       case IRREGULAR -> ": only one leg was booked, because another party broke the protocol";

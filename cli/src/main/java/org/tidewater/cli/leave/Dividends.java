@@ -72,7 +72,7 @@ record Dividends(LedgerAccess old, LedgerAccess next) {
    * transfer of securities brings them, so only a run that makes none asks. It does so before its
    * first step, or the custodian could time the steps.
    */
-  Optional<String> whyUnheard() {
+  Optional<String> whyUnheard() throws IOException {
     boolean holdsSecurities =
         old.holdings(null, Consistency.AS_IT_STANDS).positions().stream()
             .anyMatch(one -> Asset.of(one.asset()).tree() == Tree.SECURITIES);
