@@ -3,13 +3,13 @@ package org.tidewater.ledger;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Rebuilding;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageView;
 

@@ -8,7 +8,6 @@ import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import java.util.List;
 import java.util.stream.Stream;
-import org.tidewater.ledger.command.ApprovalRule;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.ApprovalRule;
 import org.tidewater.ledger.command.Approving;
 import org.tidewater.ledger.command.Clearing;
 import org.tidewater.ledger.command.ClientId;

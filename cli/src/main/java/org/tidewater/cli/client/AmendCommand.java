@@ -67,7 +67,9 @@ public final class AmendCommand extends LedgerCommand {
     InstructionRequest typed = fromNow(terms.over(current));
     InstructionRequest wanted = rulesFor(typed, client).plainest(typed);
     Receipt receipt =
-        (wanted.equals(current) ? client.instructAfresh(() -> current) : client.amend(state, wanted))
+        (wanted.equals(current)
+                ? client.instructAfresh(() -> current)
+                : client.amend(state, wanted))
             .join();
     print(receipt, DocumentText.of(receipt));
     return !receipt.status().isFinal() || receipt.status() == InstructionStatus.SETTLED;

@@ -10,13 +10,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.tidewater.protocol.value.Asset;
-import org.tidewater.protocol.value.Tree;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.CorporateAction;
 import org.tidewater.api.json.CorporateAction.Status;
 import org.tidewater.cli.leave.LedgerAccess.Holdings;
 import org.tidewater.cli.leave.LedgerAccess.Position;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Tree;
 
 /** Says when corporate actions keep a move from beginning, or from being complete. */
 record Dividends(LedgerAccess old, LedgerAccess next) {

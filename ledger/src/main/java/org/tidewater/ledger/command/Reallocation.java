@@ -41,7 +41,8 @@ public record Reallocation(int number, int first) {
     }
     return current.reallocation() > 0
         && current instanceof Order.Settle own
-        && !(keeps(own.securities(), amendment.securities()) && keeps(own.cash(), amendment.cash()));
+        && !(keeps(own.securities(), amendment.securities())
+            && keeps(own.cash(), amendment.cash()));
   }
 
   /** A block's shares count too, since a reallocation may have changed nothing else. */

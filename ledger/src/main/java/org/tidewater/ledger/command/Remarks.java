@@ -95,7 +95,9 @@ public record Remarks(
     return partRule.isWhole() || !parts.equals(PartList.NONE);
   }
 
-  /** Whether both descriptions give a trade id, or both a unique transaction id, and they differ. */
+  /**
+   * Whether both descriptions give a trade id, or both a unique transaction id, and they differ.
+   */
   public boolean namesAnotherTradeThan(Remarks other) {
     if (description.equals(other.description)) {
       return false;

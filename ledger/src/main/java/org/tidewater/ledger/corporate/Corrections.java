@@ -12,7 +12,8 @@ import org.tidewater.ledger.view.ActionView.Wait;
 import org.tidewater.protocol.value.ActionStage;
 
 /** An operator's word on positions that the books cannot be sure of. */
-record Corrections(Book book, Register register, Payout payout, Certainty certainty, CheckedSecurities checked) {
+record Corrections(
+    Book book, Register register, Payout payout, Certainty certainty, CheckedSecurities checked) {
   /** Null if it would change something. */
   @Nullable Result judge(Distribution one, CorporateAction.Correct request) {
     AccountPath account = request.account();

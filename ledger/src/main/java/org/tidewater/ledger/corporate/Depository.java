@@ -139,7 +139,10 @@ final class Depository {
             && millis != oldMillis
             && millis > context.nowMillis() + context.ladder().furthestCutoffMillis()
         ? sealed(
-            recordedAt(one.terms(), millis, overtakenPayments.getOrDefault(one.id(), statedPaymentOf(one.terms()))),
+            recordedAt(
+                one.terms(),
+                millis,
+                overtakenPayments.getOrDefault(one.id(), statedPaymentOf(one.terms()))),
             ActionStage.ANNOUNCED,
             one.notice.series(),
             payerIn(one.notice).orElseThrow())

@@ -52,9 +52,7 @@ final class Watch {
     if (latestCutoffMillis > recordMillis) {
       return Doubt.SETTLEMENTS;
     }
-    return latestMoveMillis >= recordMillis || mayLackMoves(terms)
-        ? Doubt.MOVES
-        : Doubt.NONE;
+    return latestMoveMillis >= recordMillis || mayLackMoves(terms) ? Doubt.MOVES : Doubt.NONE;
   }
 
   /** A lost move makes later positions wrong too, whether or not their record time has come. */

@@ -1,19 +1,19 @@
 package org.tidewater.ledger.intake;
 
 import java.util.Optional;
-import org.tidewater.ledger.book.Trails;
-import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.command.Reference;
-import org.tidewater.ledger.command.Status;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.archive.Subject;
 import org.tidewater.ledger.book.Book;
+import org.tidewater.ledger.book.Trails;
 import org.tidewater.ledger.command.AccountPath;
+import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Order;
+import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result.Refused;
+import org.tidewater.ledger.command.Status;
 import org.tidewater.protocol.value.Leg;
 
 /** Gives each account one opening position in an asset. References are a client's, so cannot. */

@@ -3,7 +3,6 @@ package org.tidewater.ledger.recovery;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Optional;
-import org.tidewater.ledger.oversight.Oversight;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.archive.Archive;
 import org.tidewater.ledger.command.Abridgement;
@@ -24,6 +23,7 @@ import org.tidewater.ledger.intake.References;
 import org.tidewater.ledger.intake.Vetting;
 import org.tidewater.ledger.lifecycle.Arrivals;
 import org.tidewater.ledger.lifecycle.Departures;
+import org.tidewater.ledger.oversight.Oversight;
 import org.tidewater.protocol.value.Secret;
 
 /**
@@ -178,7 +178,9 @@ public record Claims(
     return refuse(whyNot(trace));
   }
 
-  /** What an operator has allocated stays where it is, but a later part may still be in suspense. */
+  /**
+   * What an operator has allocated stays where it is, but a later part may still be in suspense.
+   */
   private boolean choosesAccounts(Traces.Legs found) {
     return found.isPart() || found.legs().stream().anyMatch(traces::isInSuspense);
   }

@@ -72,6 +72,10 @@ final class PartViews {
     Parts parts = of(instruction);
     return parts == null
         ? ""
-        : " It goes in parts of " + parts.partQuantity() + ": " + parts.text(InstructionViews.status(instruction.status())) + ".";
+        : " It goes in parts of "
+            + parts.partQuantity()
+            + ": "
+            + parts.text(InstructionViews.status(instruction.status()))
+            + ".";
   }
 }
