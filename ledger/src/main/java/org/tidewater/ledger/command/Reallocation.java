@@ -50,7 +50,8 @@ public record Reallocation(int number, int first) {
     if (own == null || next == null) {
       return true;
     }
-    return own.allocations().size() == 1 && next.allocations().size() == 1
+    boolean arePlain = own.allocations().size() == 1 && next.allocations().size() == 1;
+    return arePlain
         ? Objects.equals(own.accountAt(0), next.accountAt(0))
         : Set.copyOf(own.allocations()).equals(Set.copyOf(next.allocations()));
   }
