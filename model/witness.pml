@@ -2,7 +2,7 @@
  * What a child may be told. A ledger books outcomes: its own decisions, those that its parent hands
  * it, and at the cash root trades, of which it tells the other root too. Its machines then go back
  * to any earlier log, with or without its keeper, while the child is down. The parent stands for
- * the other root as well. A log is its length.
+ * the other root as well, and may be silent at that start. A log is its length.
  */
 #include "faults.pml"
 
@@ -11,6 +11,7 @@
 #define COVERED_WAITS  2 /* also while the keeper has it */
 #define NO_PATIENCE    3 /* and however long the parents are silent */
 #define TRADES_WAIT    4 /* a trade waits too, unless the keeper has it */
+#define START_WAITS    5 /* books that have read no bookmark since they started decide nothing */
 
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -42,9 +43,18 @@ byte sent;     /* to the child, in order */
 
 inline book(what) { log++; kind[log] = what }
 
+/* The parent has had no acknowledgement of what is lost, and so hands its own word down again. */
+inline lacksNone(fault) {
+  for (lost : log + 1 .. sent) {
+    require(kind[lost] == HANDED ||
+            kind[lost] == TRADE && keeperLost && !TRADES_OUTLIVE_KEEPER, fault)
+  }
+  lost = 0
+}
+
 active proctype Ledger() {
   byte was, lost;
-  bool keeperLost;
+  bool keeperLost, read;
   if :: covered = true :: true fi;
   do
   :: d_step { log < MOST -> printf("> decides\n"); book(OWN) }
@@ -64,15 +74,17 @@ active proctype Ledger() {
     :: covered -> log = (kept > log -> kept : log)
     :: covered -> keeperLost = true; printf("> has lost its keeper's run too\n")
     :: !covered
-    fi;
-    if
-    :: bookmark <= log && linked <= log ->
-         /* The parent has had no acknowledgement of what is lost, and so hands it down again. */
-         for (lost : log + 1 .. sent) {
-           require(kind[lost] == HANDED ||
-                   kind[lost] == TRADE && keeperLost && !TRADES_OUTLIVE_KEEPER, forgotten)
-         }
-    :: else -> printf("> is found out\n")
     fi
-  }
+  };
+  do
+  :: d_step { silent = !silent }
+  :: atomic { !silent && (bookmark > log || linked > log) -> printf("> is found out\n"); break }
+  :: d_step { !silent && bookmark <= log && linked <= log ->
+         printf("> reads its bookmark, and serves\n");
+         read = true;
+         lacksNone(forgotten) }
+  :: d_step { read || !with(START_WAITS) ->
+         printf("> refunds what is open at its cut-off\n");
+         lacksNone(half_done) }
+  od
 }

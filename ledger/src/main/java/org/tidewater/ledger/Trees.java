@@ -29,10 +29,12 @@ import org.tidewater.ledger.link.Links;
 import org.tidewater.ledger.mail.Mailbox;
 import org.tidewater.ledger.match.Bridge;
 import org.tidewater.ledger.match.CashVenue;
+import org.tidewater.ledger.match.Recess;
 import org.tidewater.ledger.match.SecuritiesVenue;
 import org.tidewater.ledger.match.Venue;
 import org.tidewater.ledger.operate.Recovery;
 import org.tidewater.ledger.relay.Holder;
+import org.tidewater.ledger.relay.OpenRecord;
 import org.tidewater.ledger.relay.Relay;
 import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.view.Alarm;
@@ -53,6 +55,7 @@ final class Trees implements Recovery.Children {
   private final Mailbox mailbox;
   private final Map<Tree, Relay> relays = new EnumMap<>(Tree.class);
   private final Map<Tree, Venue> venues = new EnumMap<>(Tree.class);
+  private final Recess recess;
 
   // The same, for every message's path.
   private final @Nullable Relay securities;
@@ -75,21 +78,14 @@ final class Trees implements Recovery.Children {
     this.links = links;
     this.lag = lag;
     this.mailbox = mailbox;
+    this.recess = new Recess(context);
     LedgerConfig config = context.config();
     for (Tree tree : Tree.values()) {
       Branch branch = config.branch(tree);
       if (branch == null) {
         continue;
       }
-      Relay relay =
-          new Relay(
-              context,
-              tree,
-              branch,
-              links,
-              book,
-              owners,
-              (message, record) -> wake(tree).fromRelay(message, record));
+      Relay relay = new Relay(context, tree, branch, links, book, owners, this::toVenue);
       relays.put(tree, relay);
       if (config.role().isRoot() || config.role() == Role.INSTITUTION) {
         venues.put(tree, newVenue(tree, relay));
@@ -113,7 +109,37 @@ final class Trees implements Recovery.Children {
         : new CashVenue(context, relay, bridge, lag::belowMillis);
   }
 
+  private void toVenue(MessageView message, OpenRecord record) {
+    if (recess.isOn()) {
+      recess.putOff(message.toMessage());
+    } else {
+      wake(message.tree()).fromRelay(message, record);
+    }
+  }
+
+  private void fromOtherRoot(Message.Across message) {
+    if (recess.isOn() && message instanceof Message.Matched) {
+      recess.putOff(message);
+    } else {
+      everyVenue[0].fromOtherVenue(message); // A root has only one.
+    }
+  }
+
+  /** The venues' timers have run, so whatever has passed its cut-off is gone. */
+  private void takeUp(Message putOff) {
+    if (putOff instanceof Message.Up sent) {
+      MessageView message = MessageView.of(sent);
+      OpenRecord stillOpen = relay(sent.tree()).records().namedBy(message);
+      if (stillOpen != null) {
+        toVenue(message, stillOpen);
+      }
+    } else {
+      fromOtherRoot((Message.Across) putOff);
+    }
+  }
+
   void forgetRecords() {
+    recess.forget();
     relays.values().forEach(Relay::forgetRecords);
     venues.replaceAll((tree, _) -> newVenue(tree, relay(tree)));
     everyVenue = venues.values().toArray(Venue[]::new);
@@ -168,7 +194,7 @@ final class Trees implements Recovery.Children {
   /** Any other message. Null stands for a message that could not be read. */
   void receive(Link sender, @Nullable Message message) {
     if (sender.equals(otherRoot) && message instanceof Message.Across across) {
-      everyVenue[0].fromOtherVenue(across); // A root has only one.
+      fromOtherRoot(across);
       return;
     }
     switch (message) {
@@ -286,11 +312,14 @@ final class Trees implements Recovery.Children {
     if (cash != null) {
       cash.runTimers();
     }
-    if (venuesAwake) {
+    if (venuesAwake && !recess.isOn()) {
       for (Venue venue : everyVenue) {
         venue.runTimers();
       }
       venuesAwake = context.config().role().isRoot() || mayRememberAttempts() || matching() > 0;
+    }
+    if (recess.hasEnded()) {
+      recess.takeUpAll(this::takeUp);
     }
   }
 
@@ -308,11 +337,11 @@ final class Trees implements Recovery.Children {
   }
 
   long nextTimerMillis() {
-    long nextMillis = Agenda.NEVER;
+    long nextMillis = recess.hasEnded() ? context.nowMillis() : Agenda.NEVER;
     for (Relay relay : relays.values()) {
       nextMillis = Math.min(nextMillis, relay.nextTimerMillis());
     }
-    if (venuesAwake) {
+    if (venuesAwake && !recess.isOn()) {
       for (Venue venue : everyVenue) {
         nextMillis = Math.min(nextMillis, venue.nextTimerMillis());
       }
@@ -321,7 +350,7 @@ final class Trees implements Recovery.Children {
   }
 
   long heapBytes() {
-    return heapBytes(securities) + heapBytes(cash) + (venuesAwake ? venuesBytes() : 0);
+    return heapBytes(securities) + heapBytes(cash) + recess.heapBytes() + (venuesAwake ? venuesBytes() : 0);
   }
 
   private static long heapBytes(@Nullable Relay relay) {
@@ -347,6 +376,7 @@ final class Trees implements Recovery.Children {
 
     relays.forEach((tree, relay) -> sections.add(relay.owedRefusals(tag(tree, "refusals"))));
     venues.values().forEach(venue -> sections.addAll(venue.marks()));
+    sections.add(recess.section());
     return sections;
   }
 

@@ -194,7 +194,6 @@ class WitnessTest {
   }
 
   @Test
-  @ExpectedToFail(value = "unproved-books-refund", withExceptions = AssertionError.class)
   void oldBooksThatReachNoParentRefundNothingThatAChildHasBooked() {
     start(Keeper.DOWN, DEPOSITORY);
     LedgerName root = sim.ledger(DEPOSITORY);
@@ -218,6 +217,43 @@ class WitnessTest {
     assertThat(sim.health("alice").refundedLocks())
         .as("refunds at the deliverer")
         .isEqualTo(refunded);
+  }
+
+  @CartesianTest
+  void norDoTheyTakeBackTheirOwnDelivery(
+      @CartesianTest.Enum Decider decider, @CartesianTest.Enum Keeper keeper) {
+    Deal delivery = claimFrom(decider, keeper);
+    Supplier<Fault> blow = prepareBlow(decider.ledger);
+    sim.runUntil("it is booked", () -> statusOf(delivery.receiver()) == Status.SETTLED);
+    sim.runFor(3_000);
+
+    List<Fault> cuts = cutFromParents(decider.ledger);
+    blow.get().heal();
+    sim.runFor(PAST_THE_DEADLINE_MILLIS);
+    assertThat(sim.health(decider.ledger).refundedLocks()).isZero();
+
+    cuts.forEach(Fault::heal);
+    sim.runUntil("it halts", isAt(decider.ledger, Stage.HALTED));
+  }
+
+  @CartesianTest
+  void rightBooksRefundOnceTheirParentsAnswerOrAnOperatorVouches(
+      @CartesianTest.Enum Decider decider, @CartesianTest.Values(booleans = {false, true}) boolean vouches) {
+    Deal delivery = claimFrom(decider, Keeper.COVERING);
+    LedgerName ledger = sim.ledger(decider.ledger);
+    sim.faults().cut(ledger, sim.ledger(decider.child));
+    List<Fault> cuts = cutFromParents(decider.ledger);
+    sim.group(decider.ledger).stream().map(sim.faults()::kill).toList().forEach(Fault::heal);
+    sim.runFor(PAST_THE_DEADLINE_MILLIS);
+    assertThat(sim.health(decider.ledger).refundedLocks()).isZero();
+
+    if (vouches) {
+      sim.faults().vouch(sim.leader(decider.ledger), ledger);
+    } else {
+      cuts.forEach(Fault::heal);
+    }
+
+    sim.runUntil("it expires", () -> statusOf(delivery.deliverer()) == Status.EXPIRED);
   }
 
   /** The fund is ahead by an acknowledgement and a LOCKED, which nobody else knows of. */

@@ -2,12 +2,10 @@ package org.tidewater.ledger.context;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.command.Field;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
@@ -24,7 +22,6 @@ import org.tidewater.ledger.view.Alarm;
 import org.tidewater.ledger.view.Loss;
 import org.tidewater.protocol.ladder.Ladder;
 import org.tidewater.protocol.value.Hasher;
-import org.tidewater.protocol.value.LedgerName;
 
 /** The surroundings of one command. */
 public final class Context {
@@ -62,8 +59,6 @@ public final class Context {
 
   /** Not stored: it follows from the state of recovery. */
   private final CheckedNumber awaitingParent = new CheckedNumber();
-
-  private List<LedgerName> unheard = List.of();
 
   public Context(LedgerConfig config, Salt salt) {
     this.salt = salt;
@@ -292,14 +287,13 @@ public final class Context {
         () -> totalsRule = new TotalsRule(required, now.next()));
   }
 
-  /** The parents that have yet to show, after a restart, that these books are not old. */
-  public void setUnheard(Collection<LedgerName> parents) {
-    unheard = List.copyOf(parents);
-    awaitingParent.set(!parents.isEmpty());
+  public void setAwaitsParent(boolean awaits) {
+    awaitingParent.set(awaits);
   }
 
-  public boolean isUnheard(@Nullable LedgerName parent) {
-    return awaitingParent.isSet() && parent != null && unheard.contains(parent);
+  /** Whether a parent has yet to show, after a restart, that these books are not old. */
+  public boolean awaitsParent() {
+    return awaitingParent.isSet();
   }
 
   /** Rule 12: a ledger whose books differ from its parent's, or may, takes no new work. */

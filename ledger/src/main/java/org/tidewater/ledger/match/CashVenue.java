@@ -190,7 +190,7 @@ public final class CashVenue implements Venue {
   }
 
   private void openAttempts() {
-    while (admission.hasQueue() && !toSecurities.isCongested()) {
+    while (admission.hasQueue() && !isHeldUp()) {
       OpenRecord offer = admission.next(attemptsCounted());
       if (offer == null) {
         return;
@@ -216,7 +216,11 @@ public final class CashVenue implements Venue {
 
   /** Whoever is queueing has no room, so a trade that has some passes nobody of its own lane. */
   private boolean mayOpen(OpenRecord offer) {
-    return !toSecurities.isCongested() && admission.hasRoom(offer, attemptsCounted());
+    return !isHeldUp() && admission.hasRoom(offer, attemptsCounted());
+  }
+
+  private boolean isHeldUp() {
+    return toSecurities.isCongested() || context.awaitsParent();
   }
 
   /** The limit is the root's: an institution's own venue has none. */

@@ -294,7 +294,9 @@ final class Matcher {
       }
     }
     long laterMillis = Math.max(decidingMillis, context.nowMillis());
-    for (OpenRecord match; (match = transferCutoffs.firstDue(laterMillis)) != null; ) {
+    // In a recess a watermark still comes here, but it says nothing of how a transfer ended.
+    for (OpenRecord match;
+        !context.awaitsParent() && (match = transferCutoffs.firstDue(laterMillis)) != null; ) {
       refund(match);
     }
     // Transfers go on while the watermark stands still, and the relay admits no lock this old.

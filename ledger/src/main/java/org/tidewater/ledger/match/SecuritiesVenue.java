@@ -182,7 +182,9 @@ public final class SecuritiesVenue implements Venue {
         watermarkMillis = Math.max(watermarkMillis, watermark.reached().epochMillis());
         freshUntilMillis = context.nowMillis() + context.ladder().staleWatermarkMillis();
         matcher.closeUpTo(watermarkMillis);
-        context.recordDates().closedUpTo(watermarkMillis);
+        if (!context.awaitsParent()) {
+          context.recordDates().closedUpTo(watermarkMillis);
+        }
       }
       case Message.Wanted _, Message.Unwanted _, Message.Matched _ ->
           context.raise(Alarm.NEIGHBOUR_MISBEHAVED);

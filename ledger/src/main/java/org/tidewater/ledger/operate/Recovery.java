@@ -226,8 +226,8 @@ public final class Recovery {
   }
 
   /**
-   * Whether the books may be old. Claims and outcomes flow meanwhile, but no new work starts and no
-   * client is served.
+   * Whether the books may be old. Claims and parents' outcomes are passed on meanwhile, but nothing
+   * is decided here, no new work starts and no client is served.
    */
   public boolean awaitsParent() {
     return !unheard.isEmpty();
@@ -354,7 +354,7 @@ public final class Recovery {
   }
 
   private void followParents() {
-    context.setUnheard(unheard.keySet());
+    context.setAwaitsParent(awaitsParent());
     unprovedMillis = isServing() && !awaitsParent() ? 0 : unprovedMillis;
     forgetStaleCount();
   }
@@ -446,7 +446,7 @@ public final class Recovery {
     unheard.clear();
     unwitnessed.clear();
     disputed.clear();
-    context.setUnheard(unheard.keySet());
+    context.setAwaitsParent(awaitsParent());
   }
 
   public void endRebuild() {
@@ -512,6 +512,6 @@ public final class Recovery {
     restoredMillis = stored.restoredMillis();
     unprovedMillis = stored.unprovedMillis();
     countedFunds = stored.countedFunds();
-    context.setUnheard(unheard.keySet());
+    context.setAwaitsParent(awaitsParent());
   }
 }

@@ -636,13 +636,15 @@ public final class Rebuild {
   }
 
   /**
-   * Whether no read can be fresh in this tree, because a settlement is held or in suspense here.
+   * Whether no read can be fresh in this tree, because a settlement is held or in suspense here,
+   * or the books may be old.
    *
    * @param asker the neighbour whose SYNC this is, or null for a read here
    */
   public boolean mayLackSettlement(Tree tree, @Nullable LedgerName asker) {
     return (tree == Tree.SECURITIES && workings.holdsMatchOf(asker))
-        || (asker != null && doubts.concern(asker, asset -> asset.tree() == tree));
+        || (asker != null
+            && (recovery.awaitsParent() || doubts.concern(asker, asset -> asset.tree() == tree)));
   }
 
   /**

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import org.tidewater.ledger.context.Agenda;
 import org.tidewater.ledger.context.Context;
 import org.tidewater.ledger.context.Memory;
@@ -18,8 +17,8 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Rule 7, for books that may be old. A child sends again whatever was not acknowledged, and lost
- * books may have passed that very EXPECT or LOCK on, to settle above. So its refusal waits until
- * the ledger above has shown that nothing is lost. If something is, the rebuild ends the record.
+ * books may have taken that very EXPECT or LOCK, to settle here or above. So its refusal waits until
+ * the parents have shown that nothing is lost. If something is, the rebuild ends the record.
  */
 final class OwedRefusals {
   /** They are void once the link has restarted, as its outbox is. */
@@ -27,17 +26,15 @@ final class OwedRefusals {
 
   private final Context context;
   private final Links links;
-  private final @Nullable LedgerName above;
   private final Map<LedgerName, Owed> byChild = new TreeMap<>();
   private int size;
 
   /** No lock that lost books saw has a later cut-off. It is 0 unless the ledger is waiting. */
   private long lastDoubtedMillis;
 
-  OwedRefusals(Context context, Links links, @Nullable Link parent) {
+  OwedRefusals(Context context, Links links) {
     this.context = context;
     this.links = links;
-    this.above = parent != null ? parent.neighbour() : context.config().otherRoot();
   }
 
   /** False if it can be sent now. */
@@ -80,7 +77,7 @@ final class OwedRefusals {
 
   /** Whether the wait has just begun or ended. */
   private boolean isDue() {
-    return context.isUnheard(above) == (lastDoubtedMillis == 0);
+    return context.awaitsParent() == (lastDoubtedMillis == 0);
   }
 
   long nextTimerMillis() {

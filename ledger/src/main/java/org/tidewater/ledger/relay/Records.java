@@ -82,7 +82,7 @@ public final class Records {
   }
 
   /** The record that a message has made, or that it answers or ends. */
-  @Nullable OpenRecord namedBy(MessageView message) {
+  public @Nullable OpenRecord namedBy(MessageView message) {
     OpenRecord record = find(message.hash(), qualifierOf(message));
     if (record == null || record.isLock() != message.type().isOfALock()) {
       return null;

@@ -74,7 +74,7 @@ public final class Relay {
     this.records = new Records(context.salt(), gate, children);
     this.bookkeeper = new Bookkeeper(context, book, gate);
     this.allowances = new Allowances(context, tree, depth, children.all(), records);
-    this.owed = new OwedRefusals(context, links, parent);
+    this.owed = new OwedRefusals(context, links);
     this.ascent = new Ascent(context, tree, book, gate, records, holders, allowances, owed, venue);
     this.descent =
         new Descent(context, tree, book, gate, records, holders, allowances, bookkeeper, ascent);
