@@ -228,6 +228,7 @@ class WitnessTest {
     sim.runFor(3_000);
 
     List<Fault> cuts = cutFromParents(decider.ledger);
+    sim.faults().cut(sim.ledger(decider.ledger), sim.ledger(decider.child));
     blow.get().heal();
     sim.runFor(PAST_THE_DEADLINE_MILLIS);
     assertThat(sim.health(decider.ledger).refundedLocks()).isZero();
