@@ -350,7 +350,10 @@ final class Trees implements Recovery.Children {
   }
 
   long heapBytes() {
-    return heapBytes(securities) + heapBytes(cash) + recess.heapBytes() + (venuesAwake ? venuesBytes() : 0);
+    return heapBytes(securities)
+        + heapBytes(cash)
+        + recess.heapBytes()
+        + (venuesAwake ? venuesBytes() : 0);
   }
 
   private static long heapBytes(@Nullable Relay relay) {

@@ -104,8 +104,8 @@ class RecessTest extends RebuildFixture {
   void theDepositoryStillPassesOnTheCashRootsOutcomes() {
     net.hold(hop -> hop.message() instanceof Message.Decided);
     Handle settled = trade("beta", 10, 100);
-    net.hold(hop ->
-        hop.message() instanceof Message.Decided || hop.message() instanceof Message.Claim);
+    net.hold(
+        hop -> hop.message() instanceof Message.Decided || hop.message() instanceof Message.Claim);
     var _ = trade("gamma", 20, 100);
     assertThat(net.locked("alpha", SHARE)).isEqualTo(30);
     net.apply("M", new Command.Unheard(new LedgerName("C")));

@@ -239,7 +239,8 @@ class WitnessTest {
 
   @CartesianTest
   void rightBooksRefundOnceTheirParentsAnswerOrAnOperatorVouches(
-      @CartesianTest.Enum Decider decider, @CartesianTest.Values(booleans = {false, true}) boolean vouches) {
+      @CartesianTest.Enum Decider decider,
+      @CartesianTest.Values(booleans = {false, true}) boolean vouches) {
     Deal delivery = claimFrom(decider, Keeper.COVERING);
     LedgerName ledger = sim.ledger(decider.ledger);
     sim.faults().cut(ledger, sim.ledger(decider.child));

@@ -12,7 +12,8 @@ import org.tidewater.protocol.message.MessageCodec;
 /**
  * While the books may be old, the venues decide nothing: lost books may have ended the same attempt
  * the other way, and told one side. Their timers stand still, and the messages that would end a
- * record wait here. The relays admit no new record meanwhile, and each has only a few such messages.
+ * record wait here. The relays admit no new record meanwhile, and each has only a few such
+ * messages.
  */
 public final class Recess {
   private final Context context;
@@ -35,7 +36,9 @@ public final class Recess {
     return !putOff.isEmpty() && !isOn();
   }
 
-  /** In order, and each as if it had just come, so that an institution's two venues keep in step. */
+  /**
+   * In order, and each as if it had just come, so that an institution's two venues keep in step.
+   */
   public void takeUpAll(Consumer<Message> venues) {
     while (!putOff.isEmpty()) {
       context.runErrands();

@@ -636,8 +636,8 @@ public final class Rebuild {
   }
 
   /**
-   * Whether no read can be fresh in this tree, because a settlement is held or in suspense here,
-   * or the books may be old.
+   * Whether no read can be fresh in this tree, because a settlement is held or in suspense here, or
+   * the books may be old.
    *
    * @param asker the neighbour whose SYNC this is, or null for a read here
    */

@@ -17,8 +17,8 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Rule 7, for books that may be old. A child sends again whatever was not acknowledged, and lost
- * books may have taken that very EXPECT or LOCK, to settle here or above. So its refusal waits until
- * the parents have shown that nothing is lost. If something is, the rebuild ends the record.
+ * books may have taken that very EXPECT or LOCK, to settle here or above. So its refusal waits
+ * until the parents have shown that nothing is lost. If something is, the rebuild ends the record.
  */
 final class OwedRefusals {
   /** They are void once the link has restarted, as its outbox is. */
