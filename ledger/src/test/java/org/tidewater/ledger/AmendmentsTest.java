@@ -92,13 +92,15 @@ class AmendmentsTest extends NamedDesks {
                     1,
                     net.drawTag(stale),
                     afterRefusal));
-    assertThat(send.apply(Reallocation.of(first, 1, first.securities(), cash), 0L)).isInstanceOf(Result.Accepted.class);
+    assertThat(send.apply(Reallocation.of(first, 1, first.securities(), cash), 0L))
+        .isInstanceOf(Result.Accepted.class);
 
     assertThat(send.apply(stale, 0L))
         .isEqualTo(new Result.Refused(Refusal.REVISION_CONFLICT, Field.REALLOCATION));
     assertThat(((Order.Settle) sale.now().order()).cash()).isEqualTo(cash);
 
-    assertThat(send.apply(Reallocation.of(first, 2, first.securities(), first.cash()), 0L)).isInstanceOf(Result.Accepted.class);
+    assertThat(send.apply(Reallocation.of(first, 2, first.securities(), first.cash()), 0L))
+        .isInstanceOf(Result.Accepted.class);
     assertThat(send.apply(stale, 0L)).as("a late copy").isInstanceOf(Result.Refused.class);
     assertThat(send.apply(stale, net.ledgers.get("alpha").lastRefusal(TestNetwork.CLIENT)))
         .isInstanceOf(Result.Accepted.class);
