@@ -24,7 +24,14 @@ The second and third apply only where the keeper was lost too, as in the run wit
 That was a minute into the cut. All four ledgers were led from one machine, which suddenly lost 54 to 83% of its time for ten seconds. Its syncs took up to 0.97 s.
 Their leaders stayed for about 7 s, so the first fix did not act in time. Two of them had a follower on a sound machine, so one starved machine is enough. Only two had lost their keepers with the site.
 
-Why they stayed is not traced. Our guess is that a loop which waits for its syncs seems to rest, and so does not count as starved. No test shows this case.
+### The starved leader with slow syncs
+
+A tester's script, `limits/starved-leader-stays`, shows such a leader staying for all of 40 s. It had two causes:
+
+- A leader with a slow disk hands over only if a majority have quick ones. With one follower it found nobody, and then never asked whether it was starved. Now it does.
+- A loop that waits for its syncs seemed to rest. Slow syncs now count as time lost, in a loop that is also denied its processor.
+
+`BadLeaderTest` shows both. The cost is one election, which needs the starved replica's vote and takes about three of its turns. That replica is then the only follower, and is [still in every commit](../bad-leaders.md#what-is-left). The run on 128 machines has not been repeated.
 
 ## The search
 

@@ -174,7 +174,7 @@ final class Leadership {
   }
 
   void handOver(int successor, long nowMillis) {
-    handover.begin(successor, true, nowMillis);
+    handover.request(successor, nowMillis);
   }
 
   void vouch() {

@@ -326,7 +326,7 @@ class ConsensusTest {
   }
 
   private static PeerMessage committing(EntryRun run) {
-    PeerMessage.Pulse pulse = new PeerMessage.Pulse(250, 150, false);
+    PeerMessage.Pulse pulse = new PeerMessage.Pulse(250, 150, false, false);
     return new PeerMessage.Append(
         run.last().term(),
         run,

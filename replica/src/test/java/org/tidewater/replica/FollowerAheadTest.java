@@ -72,7 +72,7 @@ class FollowerAheadTest {
             before.index(),
             0,
             PeerMessage.Echo.NONE,
-            new PeerMessage.Pulse(100, 150, false),
+            new PeerMessage.Pulse(100, 150, false, false),
             PeerMessage.Briefing.NONE,
             true,
             false));

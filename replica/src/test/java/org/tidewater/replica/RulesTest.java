@@ -63,7 +63,7 @@ class RulesTest {
             last.index(),
             0,
             PeerMessage.Echo.NONE,
-            new PeerMessage.Pulse(250, 150, false),
+            new PeerMessage.Pulse(250, 150, false, false),
             PeerMessage.Briefing.NONE,
             true,
             false);

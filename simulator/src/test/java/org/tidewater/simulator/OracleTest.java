@@ -150,6 +150,22 @@ class OracleTest {
   }
 
   @Test
+  void afterABlackoutALateRootRaisesAnAlarmThatEndsByItself() {
+    Fault late = sim.faults().cutPower(sim.ledger("meridian"));
+    sim.cluster().topology().names().stream()
+        .filter(ledger -> !ledger.equals(sim.ledger("meridian")))
+        .forEach(ledger -> sim.faults().cutPower(ledger).heal());
+    sim.runFor(2_000);
+    late.heal();
+    assertBreaks(Promise.CONSERVATION, sim::heal);
+    assertThat(sim.health("bob").alarms()).containsOnlyKeys(Alarm.PARENT_UNHEARD);
+
+    sim.oracle().awaitRecovery(0);
+
+    sim.finish();
+  }
+
+  @Test
   void aCashRootThatRestartedApartKeepsItsAlarmOnlyUntilItsNextQuestion() {
     Fault apart = sim.faults().cut(sim.ledger("meridian"), sim.ledger("caldera"));
     sim.faults().cutPower(sim.ledger("caldera")).heal();

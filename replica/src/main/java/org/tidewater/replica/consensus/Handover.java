@@ -9,8 +9,8 @@ import org.tidewater.replica.log.Vote;
 public final class Handover {
   private static final int LONGEST_MILLIS = 300;
 
-  /** An attempt takes up to three turns, and a starved leader's may each take longer than that. */
-  private static final int LONGEST_STARVED_MILLIS = 1_500;
+  /** An attempt takes up to three turns, and an ailing leader's may each take longer than that. */
+  private static final int LONGEST_AILING_MILLIS = 1_500;
 
   private final RaftGroup raft;
   private int successor = Vote.NOBODY;
@@ -23,14 +23,18 @@ public final class Handover {
   }
 
   /** Does nothing during an attempt or just after, so repeated calls cannot stop the log. */
-  public void begin(int follower, boolean forOperator, long nowMillis) {
+  public void request(int follower, long nowMillis) {
+    begin(new Successors.Move(follower, "it was asked to"), true, nowMillis);
+  }
+
+  private void begin(Successors.Move move, boolean forOperator, long nowMillis) {
     if (endsMillis == 0 || nowMillis >= endsMillis + LONGEST_MILLIS) {
-      successor = follower;
+      successor = move.follower();
       byOperator = forOperator;
       invited = false;
-      raft.successors().tried(follower, nowMillis);
+      raft.successors().tried(move, nowMillis);
       endsMillis =
-          nowMillis + (raft.successors().isStarved() ? LONGEST_STARVED_MILLIS : LONGEST_MILLIS);
+          nowMillis + (raft.successors().isAiling() ? LONGEST_AILING_MILLIS : LONGEST_MILLIS);
     }
   }
 
@@ -49,9 +53,9 @@ public final class Handover {
 
   /** Begins one unasked if a follower would do better. Returns when it is next due. */
   public long step(long nowMillis) {
-    int quicker = raft.successors().choose(nowMillis);
-    if (quicker != Vote.NOBODY) {
-      begin(quicker, false, nowMillis);
+    Successors.Move move = raft.successors().choose(nowMillis);
+    if (move != null) {
+      begin(move, false, nowMillis);
     }
     if (!isUnderWay() || nowMillis >= endsMillis) {
       successor = Vote.NOBODY;

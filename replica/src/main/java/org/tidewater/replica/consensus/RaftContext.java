@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.tidewater.protocol.value.LedgerName;
+import org.tidewater.replica.port.Observer;
 import org.tidewater.replica.store.ReplicaStore;
 import org.tidewater.replica.wire.PeerSender;
 
@@ -30,9 +31,26 @@ public record RaftContext(
     Stalls stalls,
     RandomGenerator random,
     ReplicaStore store,
-    PeerSender peers) {
+    PeerSender peers,
+    Observer observer) {
   /** From here a machine's threads wait for a processor longer than they run. */
   static final int CROWDED_PERCENT = 85;
+
+  /** A machine that is less busy than this has time to spare. */
+  static final int SPACIOUS_PERCENT = 60;
+
+  /** A machine is sound if it loses less than this to other tenants. */
+  static final int SOUND_PERCENT = 15;
+
+  boolean isAtEase(long nowMillis) {
+    return !stalls.isFlooded(nowMillis)
+        && clock.busyPercent() < SPACIOUS_PERCENT
+        && clock.stolenPercent() < SOUND_PERCENT;
+  }
+
+  void notice(String text) {
+    observer.notice(ledger + ": " + text);
+  }
 
   boolean isCrowded() {
     return clock.busyPercent() >= CROWDED_PERCENT;

@@ -105,7 +105,10 @@ public final class RaftGroup {
       }
       case PeerMessage.Sounding sounding -> {
         if (current) {
-          soundings.receive(from, sounding, leader(), now);
+          soundings.receive(from, sounding, leader() != Vote.NOBODY, now);
+          if (soundings.hasLeft(term(), now)) {
+            leaderWatch.giveUp();
+          }
         }
       }
       case PeerMessage.Doubt _ -> doubted(from, now);
@@ -134,7 +137,10 @@ public final class RaftGroup {
     if (leading != null) {
       throw new IllegalStateException(context.ledger() + ": two leaders in term " + term());
     }
-    leaderWatch.heard(leader, append, nowMillis);
+    soundings.heard(leader, append, nowMillis);
+    if (!soundings.hasLeft(term(), nowMillis)) {
+      leaderWatch.heard(leader, append, nowMillis);
+    }
     if (leaderWatch.leader() != Vote.NOBODY) {
       election.leaderKnown();
     }
@@ -308,7 +314,7 @@ public final class RaftGroup {
     // Over a slow link the invitation follows the entries, since their answer would come too late.
     boolean level =
         leading != null
-            && (soundings.isLate(peer)
+            && (successors.isLate(peer)
                     ? leading.follower(peer).next - 1
                     : leading.follower(peer).match)
                 == log.lastIndex();

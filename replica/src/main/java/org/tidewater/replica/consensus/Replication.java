@@ -442,7 +442,8 @@ final class Replication {
         new PeerMessage.Pulse(
             (int) (follower.dueMillis - nowMillis),
             patienceMillis(follower, nowMillis),
-            isStranded());
+            isStranded(),
+            context.stalls().isFlooded(nowMillis));
     boolean passes =
         follower.passage.carrier() != Vote.NOBODY
             && !follower.probing

@@ -1,133 +1,145 @@
 package org.tidewater.replica.consensus;
 
-import java.util.Arrays;
+import static org.tidewater.replica.consensus.Trips.LASTING_MILLIS;
+
+import java.util.BitSet;
 import org.tidewater.replica.log.Vote;
+import org.tidewater.replica.wire.PeerMessage;
 import org.tidewater.replica.wire.PeerMessage.Sounding;
 
 /**
- * Tells a leader whose own link or processor has turned slow from a group that is slow all over.
- * Once every follower's answers are late, it has them time round trips among themselves.
+ * How followers leave a leader that is slow and never silent. Those that find it late time round
+ * trips among themselves. If they are a majority of the group, and much quicker with each other,
+ * they give up on it together, and hold an election. The leader has no part in this, since its word
+ * would wait on the same line. Nothing here bears on safety. See journal/bad-leaders.md.
  */
 final class Soundings {
-  /** A round trip is late if it takes this much more than twice the quickest in its term. */
-  private static final int LATE_MILLIS = 100;
-
-  /** Answers that a pause held up all come at once, so they must be late for this long. */
-  private static final int LASTING_MILLIS = 500;
-
-  private static final int GAP_MILLIS = 250;
-
-  /** If the load was to blame after all, it follows the lead, which must not go round and round. */
-  private static final int STAY_MILLIS = 30_000;
-
   /** The followers must be this many times quicker with each other. */
   private static final int QUICKER = 4;
 
-  private static final int ROOMY_PERCENT = 60;
-  private static final int SOUND_PERCENT = 10;
+  /** Under load a follower seems quick because it has less to do, so only such trips are late. */
+  private static final int LATE_UNDER_LOAD_MILLIS = 1_000;
 
-  private static final long NEVER = Long.MAX_VALUE;
+  /** If the load was to blame it follows the lead, so each further leader is borne for longer. */
+  private static final int LONGEST_BORNE_MILLIS = 32_000;
+
+  /** For this long they remember a leader that they have left. */
+  private static final int MEMORY_MILLIS = 120_000;
 
   private final RaftContext context;
+  private final Trips trips;
 
-  /** For each follower, when its answers began to be late, and for how long they have been. */
-  private final long[] lateSinceMillis;
+  /** Who has answered the last call quickly enough. */
+  private final BitSet quick = new BitSet();
 
-  private final long[] lateForMillis;
-  private long quickestMillis;
-  private long lastTripMillis;
-  private long askMillis;
-  private int quicker = Vote.NOBODY;
+  private int term;
+  private int leader = Vote.NOBODY;
+  private long tripMillis;
+  private boolean isLate;
+  private boolean hasToldOfStaying;
+  private long callMillis;
+  private long leftUntilMillis;
+
+  private int lastLeft = Vote.NOBODY;
+  private long forgetsMillis;
+  private long borneMillis;
 
   Soundings(RaftContext context) {
     this.context = context;
-    this.lateSinceMillis = new long[context.size()];
-    this.lateForMillis = new long[context.size()];
+    this.trips = new Trips(context.size());
   }
 
-  void elected(boolean wasInvited, long nowMillis) {
-    askMillis = nowMillis + (wasInvited ? STAY_MILLIS : 0);
-    Arrays.fill(lateSinceMillis, NEVER);
-    Arrays.fill(lateForMillis, 0);
-    quickestMillis = NEVER;
-    quicker = Vote.NOBODY;
-  }
-
-  void answered(int follower, int term, long tripMillis, long nowMillis) {
-    quickestMillis = Math.min(quickestMillis, tripMillis);
-    lastTripMillis = tripMillis;
-    if (tripMillis < 2 * quickestMillis + LATE_MILLIS) {
-      lateSinceMillis[follower] = NEVER;
-      lateForMillis[follower] = 0;
-      quicker = Vote.NOBODY;
+  /** An append tells when the follower's last answer left, less the time that it lay read. */
+  void heard(int from, PeerMessage.Append append, long nowMillis) {
+    if (append.term() != term) {
+      term = append.term();
+      leader = from;
+      trips.startAgain();
+      isLate = false;
+      hasToldOfStaying = false;
+      leftUntilMillis = 0;
+    }
+    tripMillis = nowMillis - append.briefing().earliestMillis().orElse(nowMillis);
+    if (append.briefing().earliestMillis().isEmpty() || !trips.note(from, tripMillis, nowMillis)) {
+      isLate = false;
       return;
     }
-    lateSinceMillis[follower] = Math.min(lateSinceMillis[follower], nowMillis);
-    lateForMillis[follower] = nowMillis - lateSinceMillis[follower];
-    if (nowMillis >= askMillis && isLate(follower)) {
-      askMillis = nowMillis + GAP_MILLIS;
-      if (isInDoubt(nowMillis)) {
-        context.peers().send(follower, new Sounding(term, Sounding.Step.ASK, 0));
-      }
+    boolean loaded = append.pulse().flooded() || !context.isAtEase(nowMillis);
+    if (loaded && tripMillis < LATE_UNDER_LOAD_MILLIS) {
+      trips.excuse(from);
+    }
+    long bearableMillis =
+        Math.max(
+            loaded ? QUICKER * LASTING_MILLIS : LASTING_MILLIS,
+            nowMillis < forgetsMillis && from != lastLeft ? borneMillis : 0);
+    isLate = trips.lateForMillis(from) >= bearableMillis;
+    if (isLate && nowMillis >= callMillis) {
+      callMillis = nowMillis + LASTING_MILLIS / 2;
+      quick.clear();
+      tell(Sounding.Step.CALL, nowMillis);
+    }
+    if (trips.lateForMillis(from) >= QUICKER * bearableMillis && !hasToldOfStaying) {
+      hasToldOfStaying = true;
+      context.notice(
+          "keeps replica %d as leader, though a round trip takes %d ms: no majority is quicker"
+              .formatted(leader, tripMillis));
     }
   }
 
-  private boolean isInDoubt(long nowMillis) {
-    return context.others().allMatch(peer -> lateSinceMillis[peer] != NEVER)
-        && context.others().anyMatch(this::isLate)
-        && context.store().health().isQuick()
-        && !context.stalls().isFlooded(nowMillis);
-  }
-
-  /** On a machine that is short of time, a follower seems quick only because it has less to do. */
-  private boolean isAtEase(long nowMillis) {
-    return context.store().health().isQuick()
-        && !context.stalls().isFlooded(nowMillis)
-        && context.clock().busyPercent() < ROOMY_PERCENT
-        && context.clock().stolenPercent() < SOUND_PERCENT;
-  }
-
-  void receive(int from, Sounding sounding, int leader, long nowMillis) {
-    int term = sounding.term();
+  /** Only for this term's soundings. One that knows no leader misses it as much as any. */
+  void receive(int from, Sounding sounding, boolean knowsLeader, long nowMillis) {
+    if (sounding.term() != term || (knowsLeader && !isLate)) {
+      return;
+    }
+    // The leader's trips wait for these two disks, and an echo may not have.
+    long syncMillis = context.store().health().longestRecentMillis();
     switch (sounding.step()) {
-      case ASK ->
-          context
-              .others()
-              .filter(peer -> peer != from)
-              .forEach(peer ->
-                  context.peers().send(peer, new Sounding(term, Sounding.Step.CALL, nowMillis)));
       case CALL ->
-          context.peers().send(from, new Sounding(term, Sounding.Step.ECHO, sounding.millis()));
+          context
+              .peers()
+              .send(from, new Sounding(term, Sounding.Step.ECHO, sounding.millis() - syncMillis));
       case ECHO -> {
-        // The leader's trips wait for this disk, and an echo may not have.
-        if (leader != Vote.NOBODY && leader != context.self() && isAtEase(nowMillis)) {
-          long tripMillis =
-              nowMillis - sounding.millis() + context.store().health().usualSyncMillis();
-          context.peers().send(leader, new Sounding(term, Sounding.Step.REPORT, tripMillis));
+        long echoMillis = nowMillis - sounding.millis() + syncMillis;
+        quick.set(from, QUICKER * echoMillis <= tripMillis);
+        if (isLate && quick.cardinality() + 1 >= context.majority()) {
+          quick.clear();
+          tell(Sounding.Step.LEAVE, echoMillis);
+          leave(echoMillis, nowMillis);
         }
       }
-      case REPORT -> {
-        if (quicker == Vote.NOBODY
-            && QUICKER * sounding.millis() <= lastTripMillis
-            && isInDoubt(nowMillis)) {
-          quicker = from;
-        }
-      }
+      case LEAVE -> leave(sounding.millis(), nowMillis);
+      case ASK -> {}
     }
   }
 
-  /** Whether that follower's answers have been late for some time. */
-  boolean isLate(int follower) {
-    return lateForMillis[follower] >= LASTING_MILLIS;
+  private void tell(Sounding.Step step, long millis) {
+    context
+        .others()
+        .filter(peer -> peer != leader)
+        .forEach(peer -> context.peers().send(peer, new Sounding(term, step, millis)));
   }
 
-  /** A follower that would not be as slow as this leader is, or {@link Vote#NOBODY}. */
-  int quicker() {
-    return quicker;
+  private void leave(long echoMillis, long nowMillis) {
+    if (leftUntilMillis == 0) {
+      context.notice(
+          "gives up on replica %d as leader: a round trip takes %d ms, and %d between followers"
+              .formatted(leader, tripMillis, echoMillis));
+      long lastMillis = nowMillis < forgetsMillis ? borneMillis : LASTING_MILLIS;
+      borneMillis = Math.min(QUICKER * lastMillis, LONGEST_BORNE_MILLIS);
+      lastLeft = leader;
+      forgetsMillis = nowMillis + MEMORY_MILLIS;
+      hasToldOfStaying = true;
+    }
+    leftUntilMillis = nowMillis + LASTING_MILLIS;
   }
 
-  /** Each handover stops the log, so one that has failed needs new evidence. */
-  void forget() {
-    quicker = Vote.NOBODY;
+  /** Whether the appends of that term's leader are no sign of a working one. */
+  boolean hasLeft(int inTerm, long nowMillis) {
+    return inTerm == term && nowMillis < leftUntilMillis;
+  }
+
+  /** A line that is too narrow for a leader may seem sound while it only carries answers. */
+  boolean wasLatelyLeft(int replica, long nowMillis) {
+    return replica == lastLeft && nowMillis < forgetsMillis;
   }
 }

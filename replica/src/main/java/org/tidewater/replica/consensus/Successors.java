@@ -3,16 +3,19 @@ package org.tidewater.replica.consensus;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 import static org.tidewater.replica.consensus.RaftContext.CROWDED_PERCENT;
+import static org.tidewater.replica.consensus.RaftContext.SOUND_PERCENT;
+import static org.tidewater.replica.consensus.RaftContext.SPACIOUS_PERCENT;
 
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.wire.PeerMessage;
 
 /**
- * Finds a follower that would lead better than this replica. A leader whose disk or link is slow,
+ * Finds a follower that would lead better than this replica. A leader whose disk is slow,
  * whose loop is starved, whose machine is robbed or full, or whose site is distant still sends
  * heartbeats, so nobody would depose it, yet every commit waits for it. Nothing here bears on
  * safety. See journal/three-sites.md and journal/steady-leaders.md.
@@ -22,6 +25,9 @@ import org.tidewater.replica.wire.PeerMessage;
  * list.
  */
 final class Successors {
+  /** {@code why} is for the log. */
+  record Move(int follower, String why) {}
+
   /** A live follower answers more often than this. */
   private static final int FRESH_MILLIS = 500;
 
@@ -32,9 +38,6 @@ final class Successors {
 
   /** Stolen time is read every 5 s, and one bad reading is not enough. */
   private static final int ROBBED_MILLIS = 6_000;
-
-  /** A machine that was robbed takes its leaders back once it loses less than this. */
-  private static final int SOUND_PERCENT = 15;
 
   /** A successor must lose this many times less, so that replicas which all suffer stay put. */
   private static final int LESS_ROBBED = 3;
@@ -58,7 +61,7 @@ final class Successors {
   private static final int LOST_MILLIS = 600;
 
   /** An attempt that fails stops the log for a good part of this. */
-  private static final int STARVED_RETRY_MILLIS = 4_000;
+  private static final int AILING_RETRY_MILLIS = 4_000;
 
   /**
    * Its successor's loop must be granted about this many points more, and 1.5 to 2.5 times as much.
@@ -100,8 +103,6 @@ final class Successors {
   /** Work that waits in a distant site, or on a much fuller machine, does not wait for all that. */
   private static final int QUICK_RETURN_MILLIS = 3_000;
 
-  private static final int SPACIOUS_PERCENT = 60;
-
   /** Many routes pass a ledger with children, so the leaves on its machine go first. */
   private static final int RELAYS_PATIENCE = 3;
 
@@ -115,6 +116,7 @@ final class Successors {
 
   private final RaftContext context;
   private final Soundings soundings;
+  private final Trips trips;
   private final Starvation starvation;
   private final List<Candidate> candidates;
   private int invitedTerm;
@@ -126,7 +128,8 @@ final class Successors {
   private long crowdedSinceMillis = NEVER;
   private long robbedSinceMillis = NEVER;
   private double stagger = 1;
-  private long starvedRetryMillis;
+  private long retryMillis;
+  private long tellsOfStayingMillis;
 
   private long workSinceMark;
   private long markMillis;
@@ -135,7 +138,8 @@ final class Successors {
   Successors(RaftContext context, Soundings soundings) {
     this.context = context;
     this.soundings = soundings;
-    this.starvation = new Starvation(context.clock());
+    this.starvation = new Starvation(context.clock(), context.store().health());
+    this.trips = new Trips(context.size());
     this.candidates = IntStream.range(0, context.size()).mapToObj(Candidate::new).toList();
   }
 
@@ -147,12 +151,12 @@ final class Successors {
 
   void elected(int term, long nowMillis) {
     wasInvited = term == invitedTerm;
-    soundings.elected(wasInvited, nowMillis);
+    trips.startAgain();
     electedMillis = nowMillis;
     staysUntilMillis = term == operatorsTerm ? nowMillis + OPERATORS_CHOICE_MILLIS : 0;
     startWaitingAgain();
     starvation.startAgain();
-    starvedRetryMillis = 0;
+    retryMillis = 0;
     workSinceMark = 0;
     markMillis = nowMillis;
     candidates.forEach(each -> each.steadyMillis = NEVER);
@@ -170,17 +174,34 @@ final class Successors {
     return isPlanned() ? starvation.grantedPercent() : 100;
   }
 
-  boolean isStarved() {
-    return isPlanned() && starvation.lostMillis() >= LOST_MILLIS;
+  /** Whether it can tell by itself that it holds its ledger up. */
+  boolean isAiling() {
+    return context.store().health().isSlow() || isStarved();
+  }
+
+  private boolean isStarved() {
+    return isPlanned() && starvation.lostMillis() >= bearableMillis();
+  }
+
+  private double bearableMillis() {
+    return LOST_MILLIS * (1 + (stagger - 1) / (MOST_STAGGER - 1));
+  }
+
+  boolean isLate(int follower) {
+    return trips.isLate(follower);
+  }
+
+  private boolean hasSoundLine(int follower, long nowMillis) {
+    return !trips.isLate(follower) && !soundings.wasLatelyLeft(follower, nowMillis);
   }
 
   /** Call it before the reply is counted as an answer. */
   void report(Progress follower, PeerMessage.Appended reply, long lastIndex, long nowMillis) {
     Candidate it = candidates.get(follower.peer);
-    soundings.answered(it.replica, reply.term(), nowMillis - reply.echo().sentMillis(), nowMillis);
+    var _ = trips.note(it.replica, nowMillis - reply.echo().sentMillis(), nowMillis);
     boolean steady =
         reply.quickDisk()
-            && !soundings.isLate(it.replica)
+            && hasSoundLine(it.replica, nowMillis)
             && reply.stolenPercent() < SOUND_PERCENT
             && lastIndex - reply.index() <= LEVEL_ENTRIES
             && nowMillis - Math.min(follower.askedMillis, reply.echo().sentMillis())
@@ -209,30 +230,46 @@ final class Successors {
 
   /** Whether it is following, and would have no cause to hand over in its turn. */
   boolean isFit(int follower, long nowMillis) {
-    return !soundings.isLate(follower)
+    return hasSoundLine(follower, nowMillis)
         && withQuickDisks(nowMillis)
             .anyMatch(each -> each.replica == follower && each.stolenPercent < ROBBED_PERCENT);
   }
 
-  /** A follower that would do better, or {@link Vote#NOBODY} if this leader stays. */
-  int choose(long nowMillis) {
-    if (soundings.quicker() != Vote.NOBODY) {
-      return soundings.quicker();
-    } else if (context.store().health().isSlow()) {
-      // Unless a majority's disks are quick, any leader would wait.
-      return withQuickDisks(nowMillis).count() >= context.majority()
-          ? best(withQuickDisks(nowMillis), comparingLong(each -> -each.heardMillis))
-          : Vote.NOBODY;
+  /** Null if this leader stays. */
+  @Nullable Move choose(long nowMillis) {
+    Move relief = isAiling() && nowMillis >= retryMillis ? relief(nowMillis) : null;
+    // With a slow disk an election is dear, and no other gain is worth one.
+    return relief != null || context.store().health().isSlow() ? relief : betterPlace(nowMillis);
+  }
+
+  private @Nullable Move relief(long nowMillis) {
+    int better = Vote.NOBODY;
+    // Unless a majority's disks are quick, any leader would wait for a slow one.
+    if (context.store().health().isSlow() && withQuickDisks(nowMillis).count() >= context.majority()) {
+      better = best(withQuickDisks(nowMillis), comparingLong(each -> -each.heardMillis));
+    } else if (isStarved()) {
+      better = betterFed(nowMillis);
     }
-    int better =
-        isStarved() && nowMillis >= starvedRetryMillis ? betterFed(nowMillis) : Vote.NOBODY;
-    if (better != Vote.NOBODY) {
-      return better;
+    if (better == Vote.NOBODY && nowMillis < tellsOfStayingMillis) {
+      return null;
     }
+    String why =
+        isStarved()
+            ? "it gets " + grantedPercent() + "% of the processor time that it wants"
+            : "its syncs take up to " + context.store().health().longestRecentMillis() + " ms";
+    if (better == Vote.NOBODY) {
+      tellsOfStayingMillis = nowMillis + RETURN_MILLIS;
+      context.notice("keeps the lead, though " + why + ": no follower would do better");
+      return null;
+    }
+    return new Move(better, why);
+  }
+
+  private @Nullable Move betterPlace(long nowMillis) {
     if (isLeftAloneNear(nowMillis) && busyPercent() >= LOADED_PERCENT) {
       int roomier = roomier(false, SMALL_GAIN_PERCENT, false, nowMillis);
       if (roomier != Vote.NOBODY) {
-        return roomier;
+        return new Move(roomier, "a site is lost, and its machine is " + busyPercent() + "% busy");
       }
     }
     boolean working = isPlanned() && nowMillis < workingUntilMillis;
@@ -244,7 +281,7 @@ final class Successors {
     if (isTimeToShed(staysNear, nowMillis)) {
       int roomier = roomier(working, GAIN_PERCENT, staysNear, nowMillis);
       if (roomier != Vote.NOBODY) {
-        return roomier;
+        return new Move(roomier, "its machine is " + busy + "% busy");
       }
       if (working && isTimeToShed(staysNear, nowMillis - LOOK_MILLIS)) {
         // Or all the leaders here would leave at the same moment, when a follower has room.
@@ -259,9 +296,11 @@ final class Successors {
         hasLasted(robbedSinceMillis, working ? ROBBED_MILLIS : 0, nowMillis)
             ? lessRobbedThan(stolen, nowMillis)
             : Vote.NOBODY;
-    return lessRobbed != Vote.NOBODY || rank(context.self()) == 0 || nowMillis < staysUntilMillis
-        ? lessRobbed
-        : earlierInTheList(working, nowMillis);
+    if (lessRobbed != Vote.NOBODY) {
+      return new Move(lessRobbed, "other tenants take " + stolen + "% of its machine's time");
+    }
+    int earlier = nowMillis < staysUntilMillis ? Vote.NOBODY : earlierInTheList(working, nowMillis);
+    return earlier == Vote.NOBODY ? null : new Move(earlier, "that one is listed before it");
   }
 
   /**
@@ -283,14 +322,9 @@ final class Successors {
 
   /** While both near sites are there, a distant leader slows every commit, so that takes more. */
   private int betterFed(long nowMillis) {
-    double bearableMillis = LOST_MILLIS * (1 + (stagger - 1) / (MOST_STAGGER - 1));
-    long lostMillis = starvation.lostMillis();
-    if (lostMillis < bearableMillis) {
-      return Vote.NOBODY;
-    }
     int own = grantedPercent();
     boolean mayGoFar =
-        (lostMillis >= 2 * bearableMillis && own < PINCHED_PERCENT)
+        (starvation.lostMillis() >= 2 * bearableMillis() && own < PINCHED_PERCENT)
             || !hasListedFollower(nowMillis - LOOK_MILLIS);
     int leastPercent = own + 1 + Math.clamp(GRANTED_GAIN_PERCENT, own / 2, 3 * own / 2);
     return best(
@@ -325,7 +359,7 @@ final class Successors {
   private int lessRobbedThan(int stolenPercent, long nowMillis) {
     return best(
         withQuickDisks(nowMillis)
-            .filter(each -> isListed(each.replica))
+            .filter(each -> isListed(each.replica) && hasSoundLine(each.replica, nowMillis))
             .filter(each -> LESS_ROBBED * each.stolenPercent <= stolenPercent)
             .filter(each -> each.busyPercent < CROWDED_PERCENT && !isPinched(each)),
         comparingInt(each -> each.stolenPercent));
@@ -366,10 +400,10 @@ final class Successors {
   }
 
   /** Each attempt stops the log, so a follower that does not take the lead must earn another. */
-  void tried(int follower, long nowMillis) {
-    starvedRetryMillis = nowMillis + STARVED_RETRY_MILLIS;
-    candidates.get(follower).steadyMillis = NEVER;
-    soundings.forget();
+  void tried(Move move, long nowMillis) {
+    context.notice("hands over to replica " + move.follower() + ": " + move.why());
+    retryMillis = nowMillis + AILING_RETRY_MILLIS;
+    candidates.get(move.follower()).steadyMillis = NEVER;
     startWaitingAgain();
   }
 

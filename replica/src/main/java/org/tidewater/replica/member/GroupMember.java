@@ -109,7 +109,8 @@ public final class GroupMember {
             stalls,
             random,
             store,
-            this::send);
+            this::send,
+            observer);
     crossCheck = new CrossCheck(context, observer, this::diverge);
     Position mark = host.marks().getOrDefault(config.name(), Position.START);
     log = new AppliedLog(context, listener, crossCheck, ports.background(), recovered, mark);
@@ -202,8 +203,10 @@ public final class GroupMember {
   }
 
   private void handle(int peer, PeerMessage.Raft message) {
+    boolean isOfElections =
+        message instanceof PeerMessage.VoteRequest || message instanceof PeerMessage.Sounding;
     if (!fitness.isRunning()
-        || (message instanceof PeerMessage.VoteRequest && !admission.rejoin().isVoting())) {
+        || (isOfElections && !admission.rejoin().isVoting())) {
       return;
     }
     if (admission.rejoin().shuns(peer, raft().last())) {
@@ -303,7 +306,8 @@ public final class GroupMember {
       return;
     }
     raft().runTimers(nowMillis, admission.mayStand(nowMillis));
-    log.beginSlice(sliceBytes);
+    // Where each turn waits for a slow sync, one slice a turn would fall ever further behind.
+    log.beginSlice(context.store().health().isSlow() ? Long.MAX_VALUE : sliceBytes);
     if (!isFollowing() || log.awaitsSlice()) {
       log.applySlice();
     }

@@ -1,5 +1,6 @@
 package org.tidewater.replica.store;
 
+import java.util.Arrays;
 import org.tidewater.replica.port.Clock;
 
 /**
@@ -33,6 +34,7 @@ public final class DiskHealth {
   private long lastingMillis;
   private int backToBack;
   private long paidOffMillis = Long.MIN_VALUE;
+  private long slowMillis;
 
   DiskHealth(Clock clock) {
     this.clock = clock;
@@ -51,6 +53,7 @@ public final class DiskHealth {
     backToBack = follows ? Math.min(backToBack + 1, RECENT_SYNCS) : 0;
     lastEndMillis = startMillis + tookMillis;
     if (tookMillis >= SLOW_SYNC_MILLIS) {
+      slowMillis += tookMillis;
       long debtMillis = Math.min(debtAt(startMillis) + tookMillis, MOST_DEBT_MILLIS);
       paidOffMillis = startMillis + tookMillis + debtMillis;
     }
@@ -63,6 +66,15 @@ public final class DiskHealth {
       least = Math.min(least, millis);
     }
     return least;
+  }
+
+  public long longestRecentMillis() {
+    return Arrays.stream(recentMillis).max().orElseThrow();
+  }
+
+  /** The time that all its slow syncs have taken. */
+  public long slowMillis() {
+    return slowMillis;
   }
 
   /** The usual sync while one follows another, so that every answer waits for one. Otherwise 0. */

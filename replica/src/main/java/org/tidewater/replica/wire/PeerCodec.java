@@ -25,6 +25,9 @@ final class PeerCodec {
   /** Its loop was denied some time, and one more byte says how much it got. */
   private static final int DENIED = 8;
 
+  private static final int STRANDED = 1;
+  private static final int FLOODED = 2;
+
   private PeerCodec() {}
 
   static void write(PeerMessage message, ByteWriter out) {
@@ -175,7 +178,8 @@ final class PeerCodec {
     write(append.echo(), out.writeLong(append.committed()).writeLong(append.droppedThrough()));
     PeerMessage.Pulse pulse = append.pulse();
     out.writeInt(pulse.nextWithinMillis()).writeInt(pulse.patienceMillis());
-    write(append.briefing(), out.writeBoolean(pulse.stranded()));
+    out.writeByte((pulse.stranded() ? STRANDED : 0) | (pulse.flooded() ? FLOODED : 0));
+    write(append.briefing(), out);
     out.writeBoolean(append.wantsReply()).writeBoolean(append.trimmed());
   }
 
@@ -186,10 +190,21 @@ final class PeerCodec {
         in.readLong(),
         in.readLong(),
         readEcho(in),
-        new PeerMessage.Pulse(in.readInt(), in.readInt(), in.readBoolean()),
+        readPulse(in),
         readBriefing(in),
         in.readBoolean(),
         in.readBoolean());
+  }
+
+  private static PeerMessage.Pulse readPulse(ByteReader in) {
+    int nextWithinMillis = in.readInt();
+    int patienceMillis = in.readInt();
+    int flags = in.readByte();
+    if (flags > (STRANDED | FLOODED)) {
+      throw new MalformedException("unknown flags in a pulse");
+    }
+    return new PeerMessage.Pulse(
+        nextWithinMillis, patienceMillis, (flags & STRANDED) != 0, (flags & FLOODED) != 0);
   }
 
   private static <T extends KeeperFrame> T readKeepers(Class<T> type, ByteReader in) {

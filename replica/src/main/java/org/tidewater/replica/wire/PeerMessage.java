@@ -43,8 +43,9 @@ public sealed interface PeerMessage {
    * @param nextWithinMillis the leader will send again within this time
    * @param patienceMillis how long an answer from it may take
    * @param stranded no majority answers it, so this append is no sign of a working leader
+   * @param flooded it has nearly all the work that it can do, which may be why it is slow
    */
-  record Pulse(int nextWithinMillis, int patienceMillis, boolean stranded) {}
+  record Pulse(int nextWithinMillis, int patienceMillis, boolean stranded, boolean flooded) {}
 
   /**
    * What a leader knows that its followers cannot.
@@ -162,16 +163,16 @@ public sealed interface PeerMessage {
   /** The sender misses its leader. A leader answers with an append, and a follower asks too. */
   record Doubt(int term) implements Raft {}
 
-  /** A leader whose followers all answer late finds out how quick they are with each other. */
+  /** Followers whose leader is late find out how quick they are with each other. */
   record Sounding(int term, Sounding.Step step, long millis) implements Raft {
     public enum Step {
-      /** From the leader to one follower. */
+      /** Nobody sends it. It keeps the others' numbers. */
       ASK,
-      /** From that one to the others, with the time on its own clock. */
+      /** From one follower to the others, with the time on its own clock. */
       CALL,
       ECHO,
-      /** To the leader, with a round trip. */
-      REPORT
+      /** A majority are quicker, and should give up on the leader now. With their round trip. */
+      LEAVE
     }
   }
 

@@ -122,7 +122,8 @@ class SpareTest {
             new Stalls(),
             null,
             null,
-            peers);
+            peers,
+            null);
     return new Replication(
         context, log, 1, 0, new LogClock(new SteadyClock(STOPPED), context.store(), 3), 1_000);
   }

@@ -68,7 +68,7 @@ class PacketCodecTest {
                     2,
                     1,
                     echo,
-                    new PeerMessage.Pulse(5, 6, true),
+                    new PeerMessage.Pulse(5, 6, true, false),
                     new PeerMessage.Briefing(
                         OptionalLong.of(8),
                         OptionalLong.of(9),

@@ -209,6 +209,8 @@ public final class SeedRun {
     tradeWhileClocksAreNews(traffic, news);
     if (dice.percent(Draw.BLACKOUT, 20)) {
       simulation.cluster().machines().forEach(SimulatedMachine::cutPower);
+      simulation.faults().healAll();
+      simulation.oracle().awaitRecovery(0);
       simulation.heal();
     }
     simulation.oracle().demandSettled(tradeAgain(traffic));

@@ -8,6 +8,7 @@ import org.tidewater.simulator.Simulation;
 import org.tidewater.simulator.client.Deal;
 import org.tidewater.simulator.fault.SlowPart;
 import org.tidewater.simulator.layout.Cluster;
+import org.tidewater.simulator.layout.Layout;
 import org.tidewater.simulator.layout.TopologyBuilder;
 import org.tidewater.simulator.world.Dice;
 import org.tidewater.simulator.world.Draw;
@@ -16,7 +17,7 @@ import org.tidewater.simulator.world.Violation.Promise;
 
 /**
  * One part of one ledger, or of every ledger, is slow under a steady load. It is never more than a
- * keeper or one replica, so every trade must settle, and soon. It has a network of its own, since a
+ * keeper or a minority, so every trade must settle, and soon. It has a network of its own, since a
  * queue takes longer to grow than the other stages last.
  */
 public final class SlowParts {
@@ -33,13 +34,20 @@ public final class SlowParts {
   private final Dice dice;
   private final List<LedgerName> parties;
   private final List<Deal> trades = new ArrayList<>();
+  private boolean handsOverFirst;
 
   SlowParts(Dice dice) {
-    this(
-        new Simulation(
-            RandomNetworks.drawUnpacked(dice.fork("shape")).kept(dice.nextBoolean()),
-            dice.nextLong()),
-        dice);
+    this(new Simulation(drawLayout(dice).kept(dice.nextBoolean()), dice.nextLong()), dice);
+  }
+
+  private static Layout drawLayout(Dice dice) {
+    Layout layout = RandomNetworks.drawUnpacked(dice.fork("shape"));
+    if (dice.fork("five").percent(20)) {
+      for (LedgerName ledger : layout.topology().names()) {
+        layout = layout.placing(ledger.value(), Layout.hostsCalled(ledger.value(), 5));
+      }
+    }
+    return layout;
   }
 
   /** The network must have keepers, and no two ledgers on one machine. */
@@ -63,6 +71,7 @@ public final class SlowParts {
     if (part == SlowPart.PROCESSOR && dice.fork("listed").nextBoolean()) {
       cluster.machines().forEach(machine -> machine.listLeaders(List.of(0, 1)));
     }
+    handsOverFirst = dice.fork("handover").percent(30);
     run(
         part,
         (int) dice.anyScale(dice.unless(Draw.SLOW_KEEPER, 100, 10), 1_000),
@@ -77,6 +86,7 @@ public final class SlowParts {
       simulation.fund(party.value(), TopologyBuilder.SHARES, PLENTY);
       simulation.fund(party.value(), TopologyBuilder.CASH, PLENTY);
     }
+    ledgers.forEach(this::unsettle);
     simulation.runFor(COVERING_MILLIS);
     simulation.oracle().demandDeadlines();
     tradeFor(dice.nextInt(500));
@@ -86,6 +96,19 @@ public final class SlowParts {
     List<Long> waits = trades.stream().map(this::judge).toList();
     simulation.finish();
     return waits;
+  }
+
+  /** Neither a leader that is new, nor a follower of five that is down, may keep a slow one on. */
+  private void unsettle(LedgerName ledger) {
+    List<SimulatedMachine> group = simulation.group(ledger.value());
+    List<SimulatedMachine> followers = simulation.followers(ledger.value());
+    if (handsOverFirst) {
+      int successor = group.indexOf(followers.getFirst());
+      simulation.leader(ledger.value()).call(ledger, replica -> replica.handOver(successor));
+    }
+    if (group.size() > 3) {
+      simulation.faults().kill(followers.getLast());
+    }
   }
 
   private SimulatedMachine at(LedgerName ledger, boolean leader) {
