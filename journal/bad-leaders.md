@@ -34,7 +34,12 @@ The [manual](../docs/internals/replication.md#when-followers-leave-a-slow-leader
 
 One run each, on three shared cores, or in the simulator.
 
-@TABLE@
+| How long the bad leader stayed | Before | After |
+|---|---|---|
+| `limits/narrow-leader-keeps-the-lead` | 39 to 60 s | 5.8 s on busy cores, with nobody told late |
+| `quorum/slow-leader-of-five-stays` | All of 60 s | 3.2 s from the first of its ten steps |
+| `limits/starved-leader-stays`, at 600 trades a second | All of 40 s | 4.7 s |
+| A line of 2 to 8 KiB a second, simulated | Up to 9.9 s | 0.9 to 1.4 s |
 
 ## What it costs
 

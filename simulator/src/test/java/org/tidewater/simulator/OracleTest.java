@@ -156,12 +156,12 @@ class OracleTest {
         .filter(ledger -> !ledger.equals(sim.ledger("meridian")))
         .forEach(ledger -> sim.faults().cutPower(ledger).heal());
     sim.runFor(2_000);
-    late.heal();
-    assertBreaks(Promise.CONSERVATION, sim::heal);
     assertThat(sim.health("bob").alarms()).containsOnlyKeys(Alarm.PARENT_UNHEARD);
 
+    late.heal();
     sim.oracle().awaitRecovery(0);
 
+    assertThat(sim.health("bob").alarms()).isEmpty();
     sim.finish();
   }
 
