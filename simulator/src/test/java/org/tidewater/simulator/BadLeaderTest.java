@@ -31,11 +31,13 @@ class BadLeaderTest {
   private void begin(int replicas, Integer... leaders) {
     sim = new Simulation(Scripts.aliceAndBob().placing(C, Layout.hostsCalled(C, replicas)), 1);
     sim.group(C).forEach(machine -> machine.listLeaders(List.of(leaders)));
-    sim.world().trace().tell(line -> {
-      if (line.contains(C + ": ")) {
-        said.add(line);
-      }
-    });
+    sim.world()
+        .trace()
+        .tell(line -> {
+          if (line.contains(C + ": ")) {
+            said.add(line);
+          }
+        });
     sim.boot();
     sim.fund("bob", CASH, 1_000_000);
     payFor(2_000);
@@ -189,7 +191,9 @@ class BadLeaderTest {
     payFor(10_000);
 
     assertThat(term()).isEqualTo(term);
-    assertThat(said).filteredOn(line -> line.contains("keeps the lead, though its syncs")).hasSize(1);
+    assertThat(said)
+        .filteredOn(line -> line.contains("keeps the lead, though its syncs"))
+        .hasSize(1);
     assertAllSettle();
   }
 

@@ -15,8 +15,8 @@ import org.tidewater.replica.log.Vote;
 import org.tidewater.replica.wire.PeerMessage;
 
 /**
- * Finds a follower that would lead better than this replica. A leader whose disk is slow,
- * whose loop is starved, whose machine is robbed or full, or whose site is distant still sends
+ * Finds a follower that would lead better than this replica. A leader whose disk is slow, whose
+ * loop is starved, whose machine is robbed or full, or whose site is distant still sends
  * heartbeats, so nobody would depose it, yet every commit waits for it. Nothing here bears on
  * safety. See journal/three-sites.md and journal/steady-leaders.md.
  *
@@ -245,7 +245,8 @@ final class Successors {
   private @Nullable Move relief(long nowMillis) {
     int better = Vote.NOBODY;
     // Unless a majority's disks are quick, any leader would wait for a slow one.
-    if (context.store().health().isSlow() && withQuickDisks(nowMillis).count() >= context.majority()) {
+    if (context.store().health().isSlow()
+        && withQuickDisks(nowMillis).count() >= context.majority()) {
       better = best(withQuickDisks(nowMillis), comparingLong(each -> -each.heardMillis));
     } else if (isStarved()) {
       better = betterFed(nowMillis);

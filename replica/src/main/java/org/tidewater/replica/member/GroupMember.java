@@ -205,8 +205,7 @@ public final class GroupMember {
   private void handle(int peer, PeerMessage.Raft message) {
     boolean isOfElections =
         message instanceof PeerMessage.VoteRequest || message instanceof PeerMessage.Sounding;
-    if (!fitness.isRunning()
-        || (isOfElections && !admission.rejoin().isVoting())) {
+    if (!fitness.isRunning() || (isOfElections && !admission.rejoin().isVoting())) {
       return;
     }
     if (admission.rejoin().shuns(peer, raft().last())) {
