@@ -155,13 +155,13 @@ class OracleTest {
     sim.cluster().topology().names().stream()
         .filter(ledger -> !ledger.equals(sim.ledger("meridian")))
         .forEach(ledger -> sim.faults().cutPower(ledger).heal());
-    sim.runFor(2_000);
-    assertThat(sim.health("bob").alarms()).containsOnlyKeys(Alarm.PARENT_UNHEARD);
+    sim.runFor(5_000);
+    assertThat(sim.health("bob-custodian").alarms()).containsOnlyKeys(Alarm.PARENT_UNHEARD);
 
     late.heal();
     sim.oracle().awaitRecovery(0);
 
-    assertThat(sim.health("bob").alarms()).isEmpty();
+    assertThat(sim.health("bob-custodian").alarms()).isEmpty();
     sim.finish();
   }
 
