@@ -86,7 +86,7 @@ One trade waited 10.8 s. That is three tries of 1.2 s and three of 2.4 s: each t
 | Cards are asked over a spare | Every reply names its card's edition, so only news needs a handshake. Replicas of 0.5.0 do that too |
 | A handshake that is waiting its turn is kept | Its calls move on, and find it further up the queue when they return |
 | `Lookout` asks a follower for a later leader | A party that is only waiting for its outcome heard of a pause from its stream's heartbeat, up to 550 ms later. It now hears when the follower does |
-| A follower is probed only after one and a half times the usual wait | At its limit, `full` made 1,070 such fresh reads a second |
+| A follower is probed only after one and a half times the usual wait | At its limit, `full` made 1,070 such fresh reads a second. [It is now twice the wait between bursts](the-fixed-cost.md#a-client-that-doubts-its-leader) |
 
 | Not built | Why |
 |---|---|

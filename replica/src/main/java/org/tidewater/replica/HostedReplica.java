@@ -379,7 +379,9 @@ final class HostedReplica {
     }
     countInputs(leading == null);
     clients.tell();
-    due = Math.min(due, clients.dueMillis(nowMillis));
+    if (leading == null || !leading.work().isHolding(nowMillis)) {
+      due = Math.min(due, clients.dueMillis(nowMillis));
+    }
     countOwnDiskAfterSync();
     due = Math.min(due, member.endTurn(nowMillis));
     if (leading == null) {

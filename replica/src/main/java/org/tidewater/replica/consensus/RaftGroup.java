@@ -356,6 +356,11 @@ public final class RaftGroup {
     return context.stalls().slackMillis() + context.stalls().learntMillis(nowMillis);
   }
 
+  /** See {@link Stalls#lullMillis}. */
+  public int lullMillis() {
+    return context.stalls().lullMillis();
+  }
+
   /** Whether its machine has no time to spare. */
   public boolean isCrowded() {
     return context.isCrowded();

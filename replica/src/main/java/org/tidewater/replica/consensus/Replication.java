@@ -500,7 +500,9 @@ final class Replication {
       int periodMillis = rests ? RaftGroup.REST_MILLIS : beatOf(follower);
       return nextBeat(nowMillis + periodMillis / 5, periodMillis);
     }
-    return follower.spare ? nextBeat(nowMillis, beatOf(follower)) : nowMillis + NEWS_MILLIS;
+    return follower.spare
+        ? nextBeat(nowMillis, beatOf(follower))
+        : nowMillis + NEWS_MILLIS + context.stalls().lullMillis();
   }
 
   private static int beatOf(Progress follower) {

@@ -57,6 +57,7 @@ public final class Stalls {
   private long longestMillis;
   private long notedMillis;
   private int slackMillis;
+  private int lullMillis;
 
   /** The wait while a flood is on, however young it is. */
   private long floodMillis;
@@ -68,6 +69,18 @@ public final class Stalls {
   /** What a full machine now adds to the usual answer. It never delays an election. */
   public int slackMillis() {
     return slackMillis;
+  }
+
+  public void setLull(int millis) {
+    lullMillis = millis;
+  }
+
+  /**
+   * What a crowded machine now adds between its leader's entries. News that would go with the next
+   * entry waits that much longer for it, or its own packets would cost what the lull saves.
+   */
+  public int lullMillis() {
+    return lullMillis;
   }
 
   /**

@@ -95,7 +95,7 @@ public final class OwnBookmarks {
 
   private @Nullable Reached lostAt(BookmarkLine line) {
     Reached reached = line.reached();
-    return reached != null && !reached.equals(cleared) && reached.isLostTo(member) ? reached : null;
+    return reached != null && reached.isLostTo(member) && !reached.equals(cleared) ? reached : null;
   }
 
   /** Returns whether the frame was about a bookmark. */
@@ -144,7 +144,7 @@ public final class OwnBookmarks {
       long rideMillis = mayRide ? rideMillis() : Long.MAX_VALUE;
       if (nowMillis >= rideMillis) {
         rodeMillis = nowMillis;
-        beatMillis = nowMillis + MOST_RIDING_GAP_MILLIS;
+        beatMillis = nowMillis + MOST_RIDING_GAP_MILLIS + member.raft().lullMillis();
         place(nowMillis);
       } else if (nowMillis >= beatMillis) {
         beatMillis = beatAfter.applyAsLong(nowMillis);

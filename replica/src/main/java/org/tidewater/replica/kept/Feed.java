@@ -340,8 +340,8 @@ public final class Feed {
     if (owedMillis != NEVER) {
       return sentMillis + retryMillis();
     }
-    return sentMillis
-        + (toldCommitted < books.applied().index() ? COMMIT_NEWS_MILLIS : REST_MILLIS);
+    boolean hasNews = toldCommitted < books.applied().index();
+    return sentMillis + (hasNews ? COMMIT_NEWS_MILLIS + raft.lullMillis() : REST_MILLIS);
   }
 
   /** Hundreds of ledgers that repeated themselves would keep a keeper that is behind so. */

@@ -106,10 +106,10 @@ public final class Tempo {
     return stretch;
   }
 
-  /** The same where each ledger is a process: at most 1, which it reaches a doubling sooner. */
+  /** The same where each ledger is a process, which is a doubling ahead. */
   double crowdedStretch() {
     double doublings = Math.max(0, (lastPercent - ROOMY_PERCENT) / PERCENT_A_DOUBLING + 1);
-    return Math.min(1, LEAST_STRETCH * Math.pow(2, doublings));
+    return Math.min(MOST_STRETCH, LEAST_STRETCH * Math.pow(2, doublings));
   }
 
   /**

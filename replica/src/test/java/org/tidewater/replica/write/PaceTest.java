@@ -59,6 +59,9 @@ class PaceTest {
     assertThat(pace.napUntilMillis(Long.MAX_VALUE)).isZero();
     assertThat(pace.dueMillis(0, 1, 3_100)).isEqualTo(3_100 + holdMillis);
     assertThat(pace.napUntilMillis(3_100)).isEqualTo(3_100 + holdMillis);
+    assertThat(pace.heldUntilMillis(1, 3_100)).isEqualTo(3_100 + holdMillis);
+    assertThat(pace.heldUntilMillis(256, 3_100)).as("plenty").isZero();
+    assertThat(pace.heldUntilMillis(1, Long.MAX_VALUE)).as("nothing is queued").isZero();
   }
 
   @Test
@@ -106,10 +109,18 @@ class PaceTest {
     "LEAF, 20, 43, 16",
     "LEAF, 20, 55, 32",
     "LEAF, 20, 67, 65",
-    "LEAF, 20, 79, 65",
+    "LEAF, 20, 73, 91",
+    "LEAF, 20, 79, 130",
     "LEAF, 20, 100, 130",
     "HUB, 20, 43, 4",
-    "HUB, 20, 100, 16",
+    "HUB, 20, 67, 16",
+    "HUB, 20, 100, 32",
+    "HUB, 1, 43, 16",
+    "HUB, 1, 67, 16",
+    "HUB, 1, 79, 32",
+    "ROOT, 20, 100, 5",
+    "ROOT, 1, 100, 5",
+    "FUND_PARENT, 1, 100, 20",
     "LEAF, 1, 100, 65"
   })
   void aDistantLeaderHurriesOnlyAsFarAsItsMachineHasRoom(
@@ -133,7 +144,7 @@ class PaceTest {
     busyPercent[0] = 79;
     pace.proposed(1, false, 3_000);
 
-    assertThat(pace.dueMillis(0, 1, 3_000)).isEqualTo(3_065);
+    assertThat(pace.dueMillis(0, 1, 3_000)).isEqualTo(3_130);
   }
 
   @ParameterizedTest
