@@ -83,6 +83,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   /** How long the silences before its replies have lately been. */
   private long usualNanos;
 
+  /** A busy replica answers many requests at once, and only the first of those ends a silence. */
+  private boolean inBurst;
+
   private long unansweredBytes;
 
   Connection(EventLoop loop, Revocations revocations, Screen screen) {
@@ -220,8 +223,15 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    inBurst = false;
+    context.fireChannelReadComplete();
+  }
+
+  @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
-    if (part instanceof HttpResponse) {
+    if (part instanceof HttpResponse && !inBurst) {
+      inBurst = true;
       usualNanos += (Math.min(silentNanos(), HEARTBEAT_NANOS) - usualNanos) / 8;
     }
     heardNanos = loop.ticker().nanoTime();
@@ -342,7 +352,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       leftNanos = Math.max(leftNanos, waiting.getFirst().overtimeNanos(silentNanos));
     }
     if (leftNanos > 0) {
-      long overdueNanos = Math.max(quietNanos, usualNanos * 3 / 2);
+      long overdueNanos = Math.max(quietNanos, 2 * usualNanos);
       long nextNanos = Math.min(leftNanos, overdueNanos - silentNanos % overdueNanos);
       watching = loop.schedule(this::watch, nextNanos, TimeUnit.NANOSECONDS);
       if (silentNanos >= overdueNanos) {

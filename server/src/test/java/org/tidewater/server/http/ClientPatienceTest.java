@@ -41,6 +41,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -53,6 +54,7 @@ import org.tidewater.api.client.ClientProfile;
 import org.tidewater.api.client.Connector;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.Consistency;
+import org.tidewater.api.json.Wire;
 import org.tidewater.server.config.Address;
 import org.tidewater.server.pki.Authority;
 import org.tidewater.server.pki.Identity;
@@ -103,6 +105,34 @@ class ClientPatienceTest {
     connector.close();
 
     assertThat(refused).isCompletedExceptionally();
+  }
+
+  @Test
+  void aReplicaThatAnswersInBurstsIsDoubtedOnlyOnceTheyStop() throws Exception {
+    int burst = 20;
+    AtomicInteger asked = new AtomicInteger();
+    AtomicInteger probes = new AtomicInteger();
+    LedgerClient client =
+        serve(
+            ClientOptions.DEFAULT,
+            (_, path, channel) -> {
+              if (path.contains("whoami")) {
+                probes.incrementAndGet();
+                say(channel, 0, ME.replace(OK, OK + Wire.LEADER_HEADER + ": 0\r\n"));
+              } else if (path.contains("events") && asked.incrementAndGet() % burst == 0) {
+                say(channel, 180, (OK + NO_EVENTS).repeat(burst));
+              }
+            });
+    for (int round = 0; round < 20; round++) {
+      probes.set(round == 10 ? 0 : probes.get()); // By then it knows the rhythm.
+      var calls = Stream.generate(() -> client.events(0, 1)).limit(burst).toList();
+      assertThat(loop.within(Duration.ofMinutes(1), calls.getLast())).isCompleted();
+    }
+    assertThat(probes).hasValue(0);
+
+    var _ = client.events(0, 1);
+    loop.pass(Duration.ofMillis(700));
+    assertThat(probes).hasPositiveValue();
   }
 
   @Test
