@@ -132,15 +132,20 @@ final class Scribe implements Closeable {
 
   private void run(Consumer<Throwable> onHalt) {
     try (syncers) {
-      while (!closing) {
-        if (unwrittenBytes.get() < stretch * ROUND_BYTES) {
-          var _ = wake.tryAcquire(stretch * ROUND_MILLIS, TimeUnit.MILLISECONDS);
-        }
-        wake.drainPermits();
+      for (int waited = 0; !closing; ) {
+        boolean wanted =
+            unwrittenBytes.get() >= stretch * ROUND_BYTES
+                || wake.tryAcquire(stretch * ROUND_MILLIS, TimeUnit.MILLISECONDS);
         checkFolder();
-        doTasks();
-        sync(unsynced.stream().limit(SYNCS_A_ROUND).toList());
-        syncSomeOwed();
+        waited++;
+        // No answer waits for these files, so a trickle is written as seldom as a crowd's.
+        if (wanted || stretch > 1 || waited >= LONGEST_STRETCH || !owed.isEmpty()) {
+          waited = 0;
+          wake.drainPermits();
+          doTasks();
+          sync(unsynced.stream().limit(SYNCS_A_ROUND).toList());
+          syncSomeOwed();
+        }
       }
       doTasks();
       sync(List.copyOf(unsynced));
