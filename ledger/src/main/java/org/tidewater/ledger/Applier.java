@@ -9,6 +9,7 @@ import org.tidewater.ledger.command.Rebuilding;
 import org.tidewater.ledger.command.Refusal;
 import org.tidewater.ledger.command.Result;
 import org.tidewater.ledger.link.Link;
+import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageView;
 
@@ -162,7 +163,9 @@ final class Applier {
 
   private void receive(Link link, @Nullable Message message) {
     if (message instanceof Message.Published piece) {
+      BusinessCalendar before = parts.context.rulebook().calendar();
       parts.gazette.receive(link, piece, parts.rebuild.lostUntilMillis());
+      parts.actions.followCalendar(before);
     } else if (message instanceof Message.OfActions word) {
       parts.actions.receive(link, word);
     } else if (!parts.rebuild.receive(link, message)) {

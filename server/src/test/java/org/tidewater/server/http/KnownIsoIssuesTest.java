@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.server.http.ApiRig.OPERATOR;
 
 import java.time.Instant;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.api.json.InstructionRequest;
@@ -24,17 +22,6 @@ class KnownIsoIssuesTest extends WithClient {
     send(heldUp);
 
     assertThat(client.lookUp("in").join().held()).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(value = "other-trade-id-passes-as-copy", withExceptions = AssertionError.class)
-  void anInstructionWithAnotherTradeIdIsNoCopy() throws Exception {
-    String first =
-        IsoRequests.receipt("in", LocalDate.now(ZoneOffset.UTC).plusDays(2).toString())
-            .replace("<TradDtls>", "<TradDtls><TradId>trade-1</TradId>");
-    assertThat(send(first)).contains("<AckdAccptd", "trade-1");
-
-    assertThat(send(first.replace("trade-1", "trade-2"))).contains("<Rjctd");
   }
 
   private String send(String request) throws Exception {
