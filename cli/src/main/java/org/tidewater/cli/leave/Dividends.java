@@ -15,6 +15,8 @@ import org.tidewater.api.json.CorporateAction;
 import org.tidewater.api.json.CorporateAction.Status;
 import org.tidewater.cli.leave.LedgerAccess.Holdings;
 import org.tidewater.cli.leave.LedgerAccess.Position;
+import org.tidewater.protocol.value.Asset;
+import org.tidewater.protocol.value.Tree;
 
 /** Says when corporate actions keep a move from beginning, or from being complete. */
 record Dividends(LedgerAccess old, LedgerAccess next) {
@@ -63,6 +65,27 @@ record Dividends(LedgerAccess old, LedgerAccess next) {
       }
     }
     return left;
+  }
+
+  /**
+   * A custodian that has just upgraded may have yet to hear the notices that it can now pass on. A
+   * transfer of securities brings them, so only a run that makes none asks. It does so before its
+   * first step, or the custodian could time the steps.
+   */
+  Optional<String> whyUnheard() throws IOException {
+    boolean holdsSecurities =
+        old.holdings(null, Consistency.AS_IT_STANDS).positions().stream()
+            .anyMatch(one -> Asset.of(one.asset()).tree() == Tree.SECURITIES);
+    if (holdsSecurities) {
+      return Optional.empty();
+    } else if (!old.hearsActions()) {
+      return whyUnsure();
+    }
+    return old.reachesDepository()
+        ? Optional.empty()
+        : Optional.of(
+            "%s cannot tell whether it is owed a dividend, since the depository does not answer; run this again once it does"
+                .formatted(old.ledger()));
   }
 
   Optional<String> whyUnsure() {
