@@ -59,11 +59,11 @@ public record Condition(
         .toList();
   }
 
-  /** From a loss until its operator has both resumed it and cleared its alarms. */
+  /** From a loss until its operator has cleared its alarms, and confirmed any cards. */
   public boolean mendsLoss() {
     return alarms.containsKey("restored")
         || alarms.containsKey("rebuilt")
-        || (draining && (cardsHeld != null || keepsAllPostings != null));
+        || cardsHeld != null;
   }
 
   /** Whether the ledger may have gone back in time. */

@@ -3,8 +3,8 @@ package org.tidewater.cli.client;
 import org.tidewater.api.client.LedgerClient;
 
 /**
- * A command that restricts, makes room, or mends what a loss has left. It may be needed in a hurry,
- * or long after that loss, so it works with a profile from before it.
+ * A command that restricts or makes room. It may be needed in a hurry, so it works with a profile
+ * from before a loss.
  */
 public abstract class AnyEpochCommand extends LedgerCommand {
   @Override

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.Consistency;
 import org.tidewater.api.json.CorporateAction;
-import org.tidewater.cli.client.AnyEpochCommand;
+import org.tidewater.cli.client.ProcedureCommand;
 import org.tidewater.cli.client.Freshness;
 import org.tidewater.cli.client.LedgerCommand;
 import picocli.CommandLine.Command;
@@ -130,7 +130,7 @@ public final class CorporateActionCommand {
   @Command(
       name = "correct",
       description = "While a payout is held: states what an account held at the record time.")
-  static final class Correct extends AnyEpochCommand {
+  static final class Correct extends ProcedureCommand {
     @Parameters(paramLabel = "ID", description = ID)
     private String id = "";
 
@@ -161,7 +161,7 @@ public final class CorporateActionCommand {
   @Command(
       name = "confirm",
       description = "While a payout is held: has it paid by the positions as they stand.")
-  static final class Confirm extends AnyEpochCommand {
+  static final class Confirm extends ProcedureCommand {
     @Parameters(paramLabel = "ID", description = ID)
     private String id = "";
 

@@ -6,7 +6,7 @@ import java.util.TreeSet;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.Done;
 import org.tidewater.api.text.Remedies;
-import org.tidewater.cli.client.AnyEpochCommand;
+import org.tidewater.cli.client.ProcedureCommand;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -15,7 +15,7 @@ import picocli.CommandLine.Command;
       "Clears a ledger's alarms, which also ends a freeze.",
       "Needs an operator's credential."
     })
-public final class ClearAlarmsCommand extends AnyEpochCommand {
+public final class ClearAlarmsCommand extends ProcedureCommand {
   @Override
   protected boolean run(LedgerClient client) {
     Set<String> raised = new TreeSet<>(client.operator().clearAlarms().join());

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tidewater.api.client.LedgerClient;
 import org.tidewater.api.json.Json;
 import org.tidewater.api.json.Suspense;
-import org.tidewater.cli.client.AnyEpochCommand;
+import org.tidewater.cli.client.ProcedureCommand;
 import org.tidewater.cli.client.DocumentText;
 import org.tidewater.cli.client.LedgerCommand;
 import picocli.CommandLine.Command;
@@ -101,7 +101,7 @@ public final class SuspenseCommand {
   }
 
   @Command(name = "allocate", description = "Books legs that no desk claims.")
-  static final class Allocate extends AnyEpochCommand {
+  static final class Allocate extends ProcedureCommand {
     @Parameters(paramLabel = "HASH", arity = "1..*", description = "As 'suspense list' shows it.")
     private List<String> hashes = List.of();
 
@@ -137,7 +137,7 @@ public final class SuspenseCommand {
   @Command(
       name = "decide",
       description = "Ends attempts that are held because nobody can show their outcome.")
-  static final class Decide extends AnyEpochCommand {
+  static final class Decide extends ProcedureCommand {
     @Parameters(paramLabel = "HASH", arity = "1..*", description = "As 'suspense list' shows it.")
     private List<String> hashes = List.of();
 

@@ -186,6 +186,7 @@ class RebuildRunbookTest {
             "resume",
             "credential issue auditor --role reader --out " + folder.resolve("again.json"),
             "counterparty rotate",
+            "clear-alarms",
             "require-totals")) {
       assertThat(live.fail(line + " --ledger alder")).contains("books_lost", "new-profile");
     }
@@ -257,7 +258,10 @@ class RebuildRunbookTest {
     awaitStep(BIRCH, Kind.DRAINED);
     assertThat(live.succeed("resume --ledger birch --confirm-cards")).contains("drops no posting");
     live.succeed("clear-alarms --ledger birch");
+    live.succeed("drain --ledger birch");
+    assertThat(live.fail("resume --ledger birch")).contains("books_lost", "new-profile");
     live.renewProfile(BIRCH);
+    live.succeed("resume --ledger birch");
     trade();
   }
 
