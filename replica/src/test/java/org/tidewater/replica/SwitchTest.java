@@ -92,6 +92,18 @@ class SwitchTest extends KeptNetwork {
   }
 
   @Test
+  void aLedgerServesAfterItsSwitchThoughBothItsParentsAreDown() {
+    assertTrades("first");
+    rig.group(Rig.CSD).forEach(Machine::kill);
+    rig.group(Rig.RESERVE).forEach(Machine::kill);
+
+    upgrade(Rig.SELLER, NEXT);
+
+    open(Rig.SELLER, "served");
+    assertHas(Rig.SELLER, "served");
+  }
+
+  @Test
   void noLevelIsPromisedWhileAReleaseIsStaged() {
     agreeOnTodaysLevel();
     upgrade(Rig.SELLER, speaking(LEVEL + 1));

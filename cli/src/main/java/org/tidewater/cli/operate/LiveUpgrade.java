@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,6 +17,7 @@ import org.tidewater.cli.layout.NetworkFolder;
 import org.tidewater.cli.layout.ProcessPlan;
 import org.tidewater.cli.local.KeeperProcess;
 import org.tidewater.cli.local.LocalNetwork;
+import org.tidewater.cli.local.LocalProcess;
 import org.tidewater.cli.local.MachineProcesses;
 import org.tidewater.cli.local.Polling;
 import org.tidewater.protocol.value.LedgerName;
@@ -37,6 +39,9 @@ record LiveUpgrade(
 
   /** In a keeper's folder: names the release that an upgrade last started it from. */
   private static final String STARTED = "started";
+
+  /** A ledger that has no leader for so long is down. */
+  private static final Duration ELECTION = Duration.ofSeconds(20);
 
   /** Returns the processes at which the release could not be staged. */
   List<ProcessPlan> upgrade(List<ProcessPlan> processes, boolean switches) throws IOException {
@@ -185,22 +190,42 @@ record LiveUpgrade(
         LocalNetwork network = LocalNetwork.open(folder.path())) {
       network.detach();
       for (KeeperProcess keeper : network.keepers()) {
-        Releases its = Releases.in(keeper.home());
         if (keeper.hasRunHere()
             && isDue(keeper)
-            && !its.named(STARTED).equals(Optional.of(RULES))) {
-          keeper.stop();
-          keeper.start();
-          polling.await(() ->
-              MachineProcesses.isListening(keeper.lastAddress())
-                  ? Optional.empty()
-                  : Optional.of(keeper + " is not back; see " + keeper.log()));
-          network.awaitCovered(keeper.ledgers());
-          its.name(STARTED, RULES);
-          progress.accept(keeper + ": restarted from this release, and covers again");
+            && !Releases.in(keeper.home()).named(STARTED).equals(Optional.of(RULES))) {
+          restart(keeper, network);
         }
       }
     }
+  }
+
+  /** A ledger whose keeper restarts needs its referee, and serves nobody while that is down. */
+  private void restart(KeeperProcess keeper, LocalNetwork network) throws IOException {
+    List<LedgerName> down =
+        new Polling(Collections.min(List.of(ELECTION, polling.limit())))
+            .poll(() -> withoutLeader(network), List::isEmpty);
+    if (!down.isEmpty() && keeper.state() == LocalProcess.State.RUNNING) {
+      progress.accept(
+          "%s: not restarted from this release, since %s is down; run this again when it is back"
+              .formatted(keeper, down.getFirst()));
+      return;
+    }
+    keeper.stop();
+    keeper.start();
+    polling.await(() ->
+        MachineProcesses.isListening(keeper.lastAddress())
+            ? Optional.empty()
+            : Optional.of(keeper + " is not back; see " + keeper.log()));
+    network.awaitCovered(keeper.ledgers());
+    Releases.in(keeper.home()).name(STARTED, RULES);
+    progress.accept(keeper + ": restarted from this release, and covers again");
+  }
+
+  private static List<LedgerName> withoutLeader(LocalNetwork network) {
+    return network.survey().ask(network.profiles().keySet()).entrySet().stream()
+        .filter(group -> group.getValue().leader().isEmpty())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private boolean isDue(KeeperProcess keeper) throws IOException {
