@@ -67,6 +67,18 @@ It serves all the same, since an ordinary power cut in such a spell looks just a
 At first it was raised unless the leader had seen a whole run. Three of sixteen seeds then raised it at an ordinary election, so it now needs a start that has found the run broken or gone.
 An alarm at every start with no whole run would cover those too. We did not choose it, since every power cut that takes a keeper would raise it, and it would be cleared unread.
 
+### Which of these a rule could close
+
+Take a run in which a write is confirmed, and every party that has heard anything since then goes back or forgets. Take another in which the write is never sent, and those parties lose power at that earlier moment. Every disk and memory is then the same, so the ledger acts alike in both. If it serves, the first run has lost a write unnoticed. If it halts or warns, it does so after every such power cut, and that tells an operator nothing. So a rule can only add a party, or make one harder to lose, before the write is confirmed.
+
+| Case | Can a rule close it? |
+|---|---|
+| The parent goes back too | No. Whichever parties a write waits for, they can all go back |
+| Most of the parent's replicas fail within 250 ms | Yes, if the parent logs each bookmark before it answers (`experiments/witness/log-each-bookmark.patch`). In the simulator a lone trade then takes 206 ms in place of 195. Every hub would commit 20 entries a second or more, even when idle, which has not been timed at full size |
+| No parent answered | Yes, but only by confirming nothing then (`experiments/witness/clients-wait.patch`). While a root is down, the other root and every custodian or bank under it would take no write until an operator vouched. Three cases among the tests of cover and bookmarks then fail. One demands a write from a covered ledger whose referee is away |
+
+So the first case has no fix. The other two are open by choice: each needs the machines and the keeper to go back together during a second fault, and each fix costs something where nothing has gone back.
+
 ## What it costs
 
 A write waits for the next beat and a round trip to a parent, so a client that sends one at a time gets 20 answers a second at most. So do a busy ledger's reads and events.

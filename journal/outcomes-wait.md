@@ -16,7 +16,7 @@ But a child's word stops no ledger, and the child may be down. So an [institutio
 | Testimony for a child that is being rebuilt, from a root or an institution | The same |
 | A trade's cash, at the cash root | Its keeper. While it is uncovered, a bookmark |
 | A settlement that came from above | Nothing. The parent keeps it until it is acknowledged, and after that the link shows the loss |
-| A match or a refund | Nothing. Old books cannot settle what they refunded, and they refund a match that they lack |
+| A match or a refund | Nothing. Old books cannot settle what they refunded, and they refund a match that they lack. They [decide nothing](bugs/unproved-books-refund.md) until they have read their bookmark |
 
 A link keeps its order, so whatever follows a decision on that link waits too. The rule needs no message and no stored field. A link notes the position of its last decision in memory, and books that were just loaded take every settlement in an outbox for one.
 `model/witness.pml` checks the rule, and finds a lost outcome without each part of it.

@@ -6,9 +6,9 @@
 
 **Cause.** The steps after a loss use the operator's old profile, so every procedure took up the books' epoch by itself.
 
-**Fix.** A command that could undo a later decision takes up the epoch only while those steps are under way: until the ledger is resumed and its alarms are cleared. Turning four eyes or totals off is no step, and never does. Commands that restrict, or mend what the loss left, still work at any time, since a revocation must not wait for a new profile.
+**Fix.** A command that could undo a later decision takes up the epoch only while those steps are under way: until the ledger's alarms are cleared and any cards are confirmed. Turning four eyes or totals off is no step, and never does. Commands that restrict or make room still work at any time, since a revocation must not wait for a new profile.
 
-**What is left.** While the steps are under way, an old script's `resume`, `credential issue` or `counterparty add` still acts, as its `clear-alarms` and `confirm` always do. The runbook has the operator type those very lines with the same profile. The two send the same bytes, so neither the command nor the ledger can refuse one and take the other. Only a runbook that begins with a new profile would end that, and every procedure that was written from the manual of 0.6.0 would then fail in the middle of a disaster.
+**What is left.** While the steps are under way, an old script's `resume`, `credential issue`, `counterparty add`, `clear-alarms` or `confirm` still acts. The runbook has the operator type those very lines with the same profile. The two send the same bytes, so neither the command nor the ledger can refuse one and take the other. Only a runbook that begins with a new profile would end that, and every procedure that was written from the manual of 0.6.0 would then fail in the middle of a disaster.
 
 **Cost.** After a loss, an operator needs a new profile for some commands. They make one more read when the profile is old.
 
@@ -16,6 +16,6 @@
 
 ## What a second reading found
 
-The argument from equal bytes holds only during the steps. That `clear-alarms`, `suspense`, `correct` and `confirm` take an old profile months later is a choice.
+The argument from equal bytes holds only during the steps, yet `clear-alarms`, `suspense`, `correct` and `confirm` took an old profile months later. They now follow the same rule as `resume`.
 
-A tester's script, `console3/old-drain-reopens-old-profile`, also shows that the window does not stay shut. `Condition.mendsLoss` takes any drain for the loss's own, until `--postings-days` has been given. The books should say whose drain it is. And an old profile can still `drain`, but can no longer `resume`.
+A tester's script, `console3/old-drain-reopens-old-profile`, showed that the window did not stay shut. `Condition.mendsLoss` took any drain for the loss's own, until `--postings-days` had been given. It no longer looks at the drain. An operator who has no cards, and clears the alarms before resuming, now needs a new profile to resume. The same test covers a later drain, and `clear-alarms`.
