@@ -150,6 +150,22 @@ class OracleTest {
   }
 
   @Test
+  void afterABlackoutALateRootRaisesAnAlarmThatEndsByItself() {
+    Fault late = sim.faults().cutPower(sim.ledger("meridian"));
+    sim.cluster().topology().names().stream()
+        .filter(ledger -> !ledger.equals(sim.ledger("meridian")))
+        .forEach(ledger -> sim.faults().cutPower(ledger).heal());
+    sim.runFor(5_000);
+    assertThat(sim.health("bob-custodian").alarms()).containsOnlyKeys(Alarm.PARENT_UNHEARD);
+
+    late.heal();
+    sim.oracle().awaitRecovery(0);
+
+    assertThat(sim.health("bob-custodian").alarms()).isEmpty();
+    sim.finish();
+  }
+
+  @Test
   void aCashRootThatRestartedApartKeepsItsAlarmOnlyUntilItsNextQuestion() {
     Fault apart = sim.faults().cut(sim.ledger("meridian"), sim.ledger("caldera"));
     sim.faults().cutPower(sim.ledger("caldera")).heal();
