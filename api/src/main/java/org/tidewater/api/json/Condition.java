@@ -61,9 +61,7 @@ public record Condition(
 
   /** From a loss until its operator has cleared its alarms, and confirmed any cards. */
   public boolean mendsLoss() {
-    return alarms.containsKey("restored")
-        || alarms.containsKey("rebuilt")
-        || cardsHeld != null;
+    return alarms.containsKey("restored") || alarms.containsKey("rebuilt") || cardsHeld != null;
   }
 
   /** Whether the ledger may have gone back in time. */

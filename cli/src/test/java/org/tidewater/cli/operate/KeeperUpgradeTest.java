@@ -26,8 +26,11 @@ class KeeperUpgradeTest {
   private static final LedgerName DEPOSITORY = new LedgerName("meridian-csd");
 
   @Test
-  void aKeeperIsNotRestartedWhileItsLedgersWouldThenWaitForAReferee(@TempDir Path parent) throws Exception {
-    try (LiveNetwork live = LiveNetwork.start(parent.resolve(NetworkFolder.DEFAULT), Networks.tiny(), Settings.DEFAULT)) {
+  void aKeeperIsNotRestartedWhileItsLedgersWouldThenWaitForAReferee(@TempDir Path parent)
+      throws Exception {
+    try (LiveNetwork live =
+        LiveNetwork.start(
+            parent.resolve(NetworkFolder.DEFAULT), Networks.tiny(), Settings.DEFAULT)) {
       LocalNetwork network = live.network();
       NetworkFolder folder = network.folder();
       String rules = RunningRules.RULES.toString();
