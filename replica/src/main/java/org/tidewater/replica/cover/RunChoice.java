@@ -17,8 +17,8 @@ final class RunChoice {
   private static final int RETRY_MILLIS = 500;
 
   /**
-   * While the keeper is away, entries stay in memory as long as for a follower, so that the next run
-   * needs no base.
+   * While the keeper is away, entries stay in memory as long as for a follower, so that the next
+   * run needs no base.
    */
   private static final int HOLD_MILLIS = 20_000;
 

@@ -62,9 +62,11 @@ final class Run {
             locker, saved.tag(), saved.label(), Math.max(saved.term(), chain.end().term()), chain);
     run.taken = saved.taken();
     run.status = Status.BROKEN;
-    List<TailNote> notes = locker.vault().notes(locker.ledger()).stream().map(TailNote::of).toList();
+    List<TailNote> notes =
+        locker.vault().notes(locker.ledger()).stream().map(TailNote::of).toList();
     // An entry is noted until its file is synced, and a power cut may have left holes among those.
-    long unsynced = notes.stream().mapToLong(note -> note.entry().index()).min().orElse(Long.MAX_VALUE);
+    long unsynced =
+        notes.stream().mapToLong(note -> note.entry().index()).min().orElse(Long.MAX_VALUE);
     run.suspect = saved.status() != Status.OPEN || !chain.isSoundFrom(unsynced);
     run.replay(notes);
     return run;
@@ -136,10 +138,7 @@ final class Run {
 
   /** A crash takes only a run's end, and the next run is sent that again. */
   boolean canBeContinuedFrom(Position from) {
-    return !suspect
-        && !isDamaged()
-        && chain.base() != null
-        && chain.end().equals(from);
+    return !suspect && !isDamaged() && chain.base() != null && chain.end().equals(from);
   }
 
   /** Returns whether the entries joined on. */

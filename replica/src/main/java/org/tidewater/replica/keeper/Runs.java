@@ -133,7 +133,8 @@ final class Runs {
     if (find(open.run()) == null
         && open.after().equals(newest == null ? CoverTag.NONE : newest.tag())
         && !locker.vault().isFull()) {
-      if (open.continues() && (newest == null || damaged || !newest.canBeContinuedFrom(open.from()))) {
+      if (open.continues()
+          && (newest == null || damaged || !newest.canBeContinuedFrom(open.from()))) {
         return new KeeperFrame.Kept(open.run(), open.term(), 0, Verdict.NEEDS_BASE, 0, 0, false, 0);
       }
       closeAll();

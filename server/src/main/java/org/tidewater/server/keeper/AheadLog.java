@@ -104,10 +104,13 @@ final class AheadLog implements Closeable {
 
   /** A run that needed a damaged note ends before it, and is broken in any case. */
   private void recover(RecordFile from) throws IOException {
-    var _ = from.readWritten(0, note -> {
-        ByteReader in = new ByteReader(note);
-        neededBy(LedgerName.read(in)).add(in.readRaw(in.remaining()));
-    });
+    var _ =
+        from.readWritten(
+            0,
+            note -> {
+              ByteReader in = new ByteReader(note);
+              neededBy(LedgerName.read(in)).add(in.readRaw(in.remaining()));
+            });
   }
 
   Deque<byte[]> neededBy(LedgerName ledger) {
