@@ -38,8 +38,19 @@ One run each, on three shared cores, or in the simulator.
 |---|---|---|
 | `limits/narrow-leader-keeps-the-lead` | 39 to 60 s | 5.8 s on busy cores, with nobody told late |
 | `quorum/slow-leader-of-five-stays` | All of 60 s | 3.2 s from the first of its ten steps |
-| `limits/starved-leader-stays`, at 600 trades a second | All of 40 s | 4.7 s |
+| Its control, with no hand-over first | 6 s, and once 43.5 s | 5.3 s |
+| `limits/starved-leader-stays`, on three cores, at 200 and 600 trades a second | All of 40 s | 4.8 and 4.7 s |
 | A line of 2 to 8 KiB a second, simulated | Up to 9.9 s | 0.9 to 1.4 s |
+
+**The starved leader's hand-over did not save its trades.** The sound leader accepted more than its starved follower could carry. Nobody was told late in these runs, before or after:
+
+| Accepted trades that expired | At 200 a second | At 600 |
+|---|---|---|
+| The starved leader stays | 0 of 4,412 | 34 of 2,518 |
+| It hands over | 200 of 5,785 | 812 of 7,744 |
+| The only follower is starved from the first | 0 of 5,477 | 240 of 1,011 |
+
+The cores were full even before the fault, so those are rough. Only the door can mend this.
 
 ## What it costs
 
