@@ -71,6 +71,7 @@ final class Applier {
         (command instanceof Command.Tick || command instanceof Command.Widen)
             && parts.nextWorkMillis() > Math.max(timeMillis, parts.context.nowMillis());
     if (!(command instanceof Command.Recovering)) {
+      parts.lag.beginCommand();
       parts.advanceTo(timeMillis);
       parts.lostWork.endWhatIsOwed();
       parts.trees.runTimers();

@@ -202,6 +202,8 @@ final class LoadModel {
       net.fund("i" + n, SHARE, 10_000_000_000L);
       net.fund("i" + n, EURO, 10_000_000);
     }
+    net.ledgers.keySet().forEach(name -> net.apply(name, new Command.Levelling.Promise()));
+    net.run();
     net.ledgers.keySet().forEach(name -> requests.put(name, new ArrayDeque<>()));
     net.ledgers.keySet().forEach(name -> unsent.put(name, new ArrayList<>()));
     net.ledgers.keySet().forEach(name -> putOff.put(name, new ArrayDeque<>()));

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.LoadModel.Bottleneck;
 import org.tidewater.ledger.LoadModel.Trade;
 import org.tidewater.ledger.command.Allegement;
@@ -149,14 +148,37 @@ class OverloadByNameTest {
   }
 
   @Test
-  @ExpectedToFail(value = "cold-start-expires", withExceptions = AssertionError.class)
   void andOneAtTwelveTimes() {
     assertNoneIsLostOrLate(startCold(15));
   }
 
+  /** Most of these ledgers settle too little to know that the network is overloaded. */
   @Test
-  void thatColdStartLosesUnderAnEighthOfWhatItSettles() {
-    assertLosesAtMost(12, startCold(15));
+  void aColdStartAmongManyLightLedgers() {
+    LoadModel model = new LoadModel(100, Bottleneck.LONG_TURNS, 250, 60).byName(true);
+    model.restsTogether = true;
+    model.termMillis = 25_000;
+    model.absentBuyers = 4;
+    model.offer(2_000, 20_000);
+    model.offer(0, 32_000);
+
+    assertThat(model.trades.stream().filter(OverloadTest::wasLost)).isEmpty();
+    assertThat(model.trades)
+        .noneMatch(one -> one.toldMillis != Long.MAX_VALUE && one.toldMillis > one.dueMillis + 25_000);
+    assertThat(model.settledASecond(0, 25_000)).isGreaterThan(250 / 2);
+  }
+
+  @Test
+  void lightAndBusyLedgersRefuseMostlyTheSameTrades() {
+    LoadModel model = new LoadModel(60, Bottleneck.LONG_TURNS, 1_000, 30).byName(true);
+    model.restsTogether = true;
+    model.offer(700, 5_000);
+    model.offer(2_000, 25_000);
+
+    assertNoneIsLostOrLate(model);
+    long alone = model.trades.stream().filter(one -> one.isSold != one.isBought).count();
+    long paired = 2 * model.trades.stream().filter(one -> one.isSold && one.isBought).count();
+    assertThat(100 * alone / (alone + paired)).as("percent of accepted sides").isLessThan(20);
   }
 
   private static LoadModel startCold(int parts) {

@@ -62,7 +62,6 @@ class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail(value = "overload-waits-longer", withExceptions = AssertionError.class)
   void andFavoursTheLightestSellerWhereTurnsAreLong() {
     LoadModel model = model(Bottleneck.LONG_TURNS);
     model.offer(3 * CAPACITY, 16_000);

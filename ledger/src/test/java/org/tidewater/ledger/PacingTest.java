@@ -563,6 +563,28 @@ class PacingTest {
   }
 
   @Test
+  void aChildIsToldOfABusyRouteOnlyFromTheFourthLevel() {
+    assertThat(hearsOfABusyRoute()).isFalse();
+    net.ledgers.keySet().forEach(name -> net.apply(name, new Command.Levelling.Promise()));
+    net.run();
+    assertThat(hearsOfABusyRoute()).isTrue();
+  }
+
+  private boolean hearsOfABusyRoute() {
+    net.hold(hop -> hop.from().equals("C") && hop.to().equals("bank1"));
+    taken("alpha", 300);
+    net.run();
+    net.release();
+    net.run();
+    net.hops.clear();
+    taken("alpha", 64);
+    net.run();
+    return net.hops.stream()
+        .anyMatch(hop ->
+            hop.to().equals("alpha") && hop.message() instanceof Message.Pong pong && pong.isBusy());
+  }
+
+  @Test
   void anUrgentInstructionGoesAheadOfACrowdThatHasTime() {
     long dateMillis = net.nowMillis + 1_000;
     Stream.generate(() -> net.instruct("alpha", sale(60_000).deferred(dateMillis, false)))

@@ -5,8 +5,8 @@ import org.tidewater.protocol.wire.ByteWriter;
 
 /**
  * Tells a backlog from an overload, which can show the same lag. A route earns slack while it
- * settles with no line. It loses that only if more comes than it has lately carried, or if its line
- * threatens the deadlines. See journal/backlog-or-overload.md.
+ * settles with no line. It loses that only if more comes than it has lately carried, if its line
+ * threatens the deadlines, or if much of what it starts does not settle. See journal/backlog-or-overload.md.
  */
 final class Slack {
   /** With all of it, a route may show so much more lag, and so much more wait. */
@@ -60,6 +60,15 @@ final class Slack {
     stalledMillis -= excusedMillis;
     long excessMillis = TIMES_THE_EXCESS * (overMillis - excusedMillis);
     add(-(isTooLong || percent() < 100 ? millis + Math.max(0, excessMillis) : excessMillis));
+  }
+
+  /**
+   * A busy route has lagged for so long, and no side has waited here. A light ledger then sees an
+   * overload only in the sides that do not settle, because their other sides wait or were refused.
+   */
+  void weigh(long millis, long comingMillis, long doneMillis) {
+    long gainMillis = TIMES_THE_EXCESS * (doneMillis - 3 * comingMillis / 4);
+    add(percent() < 100 ? Math.min(gainMillis, millis / TIMES_SLOWER) : gainMillis);
   }
 
   private void add(long millis) {

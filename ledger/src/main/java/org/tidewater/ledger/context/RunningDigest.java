@@ -87,7 +87,7 @@ public final class RunningDigest {
               case Message.Sound m -> 28 + ((long) m.links() << 7);
               case Message.Sounded m -> 29 + ((long) m.links() << 7) + m.lagMillis() * ODD;
               case Message.Pong m ->
-                  18
+                  (m.isBusy() ? 23 : 18)
                       + (((m.tradeMillis() * ODD + m.securitiesMillis()) * ODD + m.cashMillis())
                           << 5);
               case Message.Box m -> 30 + m.address().bits();

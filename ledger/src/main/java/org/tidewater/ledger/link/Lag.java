@@ -16,6 +16,7 @@ import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.view.Alarm;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.message.MessageCodec;
+import org.tidewater.protocol.value.Dialect;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
 import org.tidewater.protocol.wire.ByteReader;
@@ -33,6 +34,8 @@ public final class Lag {
 
   /** So pings add little to a busy link, and nothing to one that is nearly idle. */
   private static final int MESSAGES_A_PING = 64;
+
+  private static final int MESSAGES_A_LATE_PING = 24;
 
   /**
    * A lag of so many margins is a stall, and a link that has stalled is reported as at least that.
@@ -107,6 +110,19 @@ public final class Lag {
   /** The part of the lag that less work would shorten. */
   public long queueMillis(Route route) {
     return Math.max(0, millis(route) - syncs.lagMillis(context.nowMillis()));
+  }
+
+  /**
+   * Whether, when last heard of, a hop above had many messages in one round trip. A light ledger cannot
+   * otherwise tell an overloaded network from one that is idle and slow.
+   */
+  public boolean isBusy() {
+    for (Hop hop : hops) {
+      if (hop.heard.isBusy()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The lag that the last PONGs showed, however old they are. Empty until one has come. */
@@ -187,6 +203,12 @@ public final class Lag {
     }
   }
 
+  public void beginCommand() {
+    for (Hop hop : hops) {
+      hop.commandPosition = hop.link.sent();
+    }
+  }
+
   /** After each command. A ledger that is {@code keen} to know pings as if there were a queue. */
   public void pingIfDue(Predicate<Route> keen) {
     for (Hop hop : hops) {
@@ -205,7 +227,8 @@ public final class Lag {
             new Message.Pong(
                 reportedMillis(Route.TRADE),
                 reportedMillis(Route.SECURITIES_TRANSFER),
-                reportedMillis(Route.CASH_TRANSFER)));
+                reportedMillis(Route.CASH_TRANSFER),
+                isBusy() && context.levels().with(sender.neighbour()) >= Dialect.FOURTH_LEVEL));
         // So that the next answer is fresh, though no work goes up.
         if (ping.asksOnward() || context.config().role() != Role.INSTITUTION) {
           probe();
@@ -254,6 +277,9 @@ public final class Lag {
     private Message.Pong heard = new Message.Pong(0);
     private long heardAtMillis;
     private long queuedMillis;
+
+    /** Where the link stood when this command began. It is no part of the state. */
+    private long commandPosition;
 
     /** A probe may find a PING just sent, so the next one asks onward in its place. */
     private long curiousUntilMillis;
@@ -307,9 +333,21 @@ public final class Lag {
       boolean queueing =
           (lagged || isOnAny(keen))
               && context.nowMillis() - heardAtMillis + queuedMillis >= oftenMillis;
-      if (link.sent() - pingedPosition >= (queueing ? 1 : MESSAGES_A_PING) && !isAwaited()) {
+      int messages = queueing ? 1 : mayBeOutOfDate() ? MESSAGES_A_LATE_PING : MESSAGES_A_PING;
+      if (link.sent() - pingedPosition >= messages && !isAwaited()) {
         ping();
       }
+    }
+
+    /**
+     * A light institution would otherwise take a flood for seconds before it asked. Only a command
+     * that has used the link counts, or the PING would show an internal one.
+     */
+    private boolean mayBeOutOfDate() {
+      long ageMillis = context.nowMillis() - heardAtMillis;
+      return link.sent() > commandPosition
+          && context.config().role() == Role.INSTITUTION
+          && ageMillis >= (heard.isBusy() ? 4 * marginMillis : context.ladder().longestAttemptMillis());
     }
 
     private boolean isOnAny(Predicate<Route> wanted) {
@@ -349,7 +387,12 @@ public final class Lag {
         long risenMillis = quickestMillis + nowMillis / 1_000 - heardAtMillis / 1_000;
         quickestMillis = Math.min(tripMillis, Math.min(risenMillis, marginMillis));
         queuedMillis = tripMillis - quickestMillis;
-        heard = pong;
+        heard =
+            new Message.Pong(
+                pong.tradeMillis(),
+                pong.securitiesMillis(),
+                pong.cashMillis(),
+                pong.isBusy() || link.sent() - pingedPosition >= 2 * MESSAGES_A_PING);
         heardAtMillis = nowMillis;
         pingedMillis = NONE;
         for (Route route : routes) {

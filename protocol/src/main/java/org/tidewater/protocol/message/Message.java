@@ -332,8 +332,15 @@ public sealed interface Message {
   /**
    * The answer, with the longest that messages queue at any hop further up: on a trade's route, and
    * on that of a transfer in each tree.
+   *
+   * @param isBusy whether one of those hops carries much. From level 4
    */
-  record Pong(int tradeMillis, int securitiesMillis, int cashMillis) implements Probe {
+  record Pong(int tradeMillis, int securitiesMillis, int cashMillis, boolean isBusy)
+      implements Probe {
+    public Pong(int tradeMillis, int securitiesMillis, int cashMillis) {
+      this(tradeMillis, securitiesMillis, cashMillis, false);
+    }
+
     public Pong(int everywhereMillis) {
       this(everywhereMillis, everywhereMillis, everywhereMillis);
     }

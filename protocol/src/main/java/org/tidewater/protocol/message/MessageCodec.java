@@ -55,7 +55,7 @@ public final class MessageCodec {
     0, 0, 34, 41, 161, 10, 67, 521
   };
 
-  /** Added to the tag of a message that ends with its via, its seal, its memo or its scope. */
+  /** Added to the tag of a message that ends with its via, its seal, its memo or its scope, and of a PONG from a busy route. */
   static final int MARKED = 0x40;
 
   /** The same for every byte, marked types included. */
@@ -66,6 +66,7 @@ public final class MessageCodec {
     mayBeMarked(Long.BYTES, 6, 9);
     mayBeMarked(Memo.BYTES, 8, 20);
     mayBeMarked(1, 38, 60);
+    mayBeMarked(0, 17);
   }
 
   private MessageCodec() {}
@@ -127,7 +128,7 @@ public final class MessageCodec {
       case Message.Sound m -> out.writeByte(28).writeByte(m.links());
       case Message.Sounded m -> out.writeByte(29).writeByte(m.links()).writeInt(m.lagMillis());
       case Message.Pong m ->
-          out.writeByte(17)
+          out.writeByte(marked(17, m.isBusy()))
               .writeInt(m.tradeMillis())
               .writeInt(m.securitiesMillis())
               .writeInt(m.cashMillis());
@@ -348,7 +349,7 @@ public final class MessageCodec {
       case 16 -> new Message.Ping(in.readInt());
       case 28 -> new Message.Sound(in.readByte());
       case 29 -> new Message.Sounded(in.readByte(), in.readInt());
-      case 17 -> new Message.Pong(in.readInt(), in.readInt(), in.readInt());
+      case 17 -> new Message.Pong(in.readInt(), in.readInt(), in.readInt(), marked);
       case 20 -> new Message.Matched(Attempt.read(in), Tag.read(in), memo(in, marked));
       case 21 -> new Message.Ping(in.readInt(), true);
       case 30 -> new Message.Box(Address.read(in));

@@ -228,6 +228,7 @@ class MessageCodecTest {
     List<Message> messages = new ArrayList<>(oneOfEach(random));
     messages.add(new Message.Ping(random.nextInt(1_000)));
     messages.add(new Message.Pong(random.nextInt(1_000), 7, 9));
+    messages.add(new Message.Pong(5, 7, 9, true));
     messages.add(new Message.Ping(3, true));
     messages.add(new Message.Allowance(Tree.CASH, random.nextInt(1_000)));
     Collections.shuffle(messages, random);
