@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.admission.Pacer;
@@ -562,26 +563,27 @@ class PacingTest {
     assertThat(net.hops).noneMatch(hop -> hop.from().equals("alpha"));
   }
 
-  @Test
-  void aChildIsToldOfABusyRouteOnlyFromTheFourthLevel() {
-    assertThat(hearsOfABusyRoute()).isFalse();
-    net.ledgers.keySet().forEach(name -> net.apply(name, new Command.Levelling.Promise()));
-    net.run();
-    assertThat(hearsOfABusyRoute()).isTrue();
-  }
-
-  private boolean hearsOfABusyRoute() {
-    net.hold(hop -> hop.from().equals("C") && hop.to().equals("bank1"));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aChildIsToldOfABusyRouteOnlyFromTheFourthLevel(boolean isPromised) {
+    if (isPromised) {
+      net.ledgers.keySet().forEach(name -> net.apply(name, new Command.Levelling.Promise()));
+      net.run();
+    }
+    net.hold(hop -> hop.from().equals("bank1") && hop.to().equals("C"));
     taken("alpha", 300);
     net.run();
-    net.release();
+    net.forge("C", "bank1", new Message.Pong(0));
     net.run();
     net.hops.clear();
+
     taken("alpha", 64);
     net.run();
-    return net.hops.stream()
-        .anyMatch(hop ->
-            hop.to().equals("alpha") && hop.message() instanceof Message.Pong pong && pong.isBusy());
+
+    assertThat(net.hops)
+        .filteredOn(hop -> hop.to().equals("alpha") && hop.message() instanceof Message.Pong)
+        .isNotEmpty()
+        .allMatch(hop -> ((Message.Pong) hop.message()).isBusy() == isPromised);
   }
 
   @Test
