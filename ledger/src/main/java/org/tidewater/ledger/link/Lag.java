@@ -35,7 +35,8 @@ public final class Lag {
   /** So pings add little to a busy link, and nothing to one that is nearly idle. */
   private static final int MESSAGES_A_PING = 64;
 
-  private static final int MESSAGES_A_LATE_PING = 24;
+  /** About what a light institution sends in the first second of a flood. */
+  private static final int MESSAGES_A_LATE_PING = 23;
 
   /**
    * A lag of so many margins is a stall, and a link that has stalled is reported as at least that.
