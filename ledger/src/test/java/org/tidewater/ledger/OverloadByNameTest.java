@@ -164,7 +164,8 @@ class OverloadByNameTest {
 
     assertThat(model.trades.stream().filter(OverloadTest::wasLost)).isEmpty();
     assertThat(model.trades)
-        .noneMatch(one -> one.toldMillis != Long.MAX_VALUE && one.toldMillis > one.dueMillis + 25_000);
+        .noneMatch(
+            one -> one.toldMillis != Long.MAX_VALUE && one.toldMillis > one.dueMillis + 25_000);
     assertThat(model.settledASecond(0, 25_000)).isGreaterThan(250 / 2);
   }
 

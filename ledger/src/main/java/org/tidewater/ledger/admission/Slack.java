@@ -6,7 +6,8 @@ import org.tidewater.protocol.wire.ByteWriter;
 /**
  * Tells a backlog from an overload, which can show the same lag. A route earns slack while it
  * settles with no line. It loses that only if more comes than it has lately carried, if its line
- * threatens the deadlines, or if much of what it starts does not settle. See journal/backlog-or-overload.md.
+ * threatens the deadlines, or if much of what it starts does not settle. See
+ * journal/backlog-or-overload.md.
  */
 final class Slack {
   /** With all of it, a route may show so much more lag, and so much more wait. */

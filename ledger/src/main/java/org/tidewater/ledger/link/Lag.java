@@ -114,8 +114,8 @@ public final class Lag {
   }
 
   /**
-   * Whether, when last heard of, a hop above had many messages in one round trip. A light ledger cannot
-   * otherwise tell an overloaded network from one that is idle and slow.
+   * Whether, when last heard of, a hop above had many messages in one round trip. A light ledger
+   * cannot otherwise tell an overloaded network from one that is idle and slow.
    */
   public boolean isBusy() {
     for (Hop hop : hops) {
@@ -348,7 +348,8 @@ public final class Lag {
       long ageMillis = context.nowMillis() - heardAtMillis;
       return link.sent() > commandPosition
           && context.config().role() == Role.INSTITUTION
-          && ageMillis >= (heard.isBusy() ? 4 * marginMillis : context.ladder().longestAttemptMillis());
+          && ageMillis
+              >= (heard.isBusy() ? 4 * marginMillis : context.ladder().longestAttemptMillis());
     }
 
     private boolean isOnAny(Predicate<Route> wanted) {

@@ -55,7 +55,10 @@ public final class MessageCodec {
     0, 0, 34, 41, 161, 10, 67, 521
   };
 
-  /** Added to the tag of a message that ends with its via, its seal, its memo or its scope, and of a PONG from a busy route. */
+  /**
+   * Added to the tag of a message that ends with its via, its seal, its memo or its scope, and of a
+   * PONG from a busy route.
+   */
   static final int MARKED = 0x40;
 
   /** The same for every byte, marked types included. */
