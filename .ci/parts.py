@@ -42,7 +42,7 @@ HAS_NAMESPACES = subprocess.run(OWN_LOOPBACK + "true", shell=True, capture_outpu
 COMPUTING = {"simulator": 6, "replica": 4}
 
 # Their tests that are tagged "alone" are a part of their own, with so many cores for one JVM.
-ALONE = {"rigs": 4, "server": 4, "cli": 1}
+ALONE = {"rigs": 6, "server": 4, "cli": 1}
 
 # The shares of cli's tests, of four to seven minutes each, with their cores. Each has one JVM, because
 # a network that is starting would starve another on the same cores. The last has all that the others leave.

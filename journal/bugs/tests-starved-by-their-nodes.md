@@ -20,6 +20,11 @@ This would also explain the one recorded failure of `MembershipTest`, which got 
 
 Each part has a session of its own. Those in the idle class give theirs a nice value of 19, since that class counts only within a session. `.ci/run` passes on the signals that end it.
 
+The chaos test's part also has six cores, where it had four. Its 20 JVMs had kept 3.3 of those busy on average, and the promise that it checks does not hold on starved machines.
+
+**What is left.** On three cores beside two busy loops the test passed, but with only 1.0 s in hand. The Java client's stream was 5 to 6 s behind the replicas' own three times, with at most one replica of its ledger at fault.
+We think that it leaves a replica after 1.2 s of silence, and that the next one's handshake then takes as long again. That was not traced or mended, and could also be what CI met.
+
 ## Test
 
 None. It was checked by reading `/proc/self/autogroup` in a part.
