@@ -20,4 +20,6 @@ It is alone in that doubt, so the two lists can still differ. Always sending the
 
 ## Test
 
-`MarketClaimTest.aBuyerThatHasNotHeardOfTheActionLeavesItsSellerNoFalseClaim`.
+`MarketClaimTest.aBuyerThatHasNotHeardOfTheActionLeavesItsSellersClaimInDoubt`.
+
+The test after it shows what is still open, and is expected to fail. So does the script, which allows no claim at all.

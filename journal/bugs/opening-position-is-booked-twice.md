@@ -26,4 +26,4 @@ One look-up for each client, for each opening position of an account that has be
 
 ## Test
 
-`OpeningPositionsTest` and `OpeningsTest`.
+`OpeningPositionsTest` and `OpeningsTest`. The last test there shows what is still open, and is expected to fail.

@@ -20,4 +20,4 @@ A pool's messages are still known by their terms alone. To compare them would re
 
 ## Test
 
-`TradeIdTest`.
+`TradeIdTest`. `PoolsTest.aPartWithAnotherTradeIdIsNoCopy` shows what is still open, and is expected to fail.

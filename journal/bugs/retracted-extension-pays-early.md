@@ -24,4 +24,4 @@ One stored time for each such action.
 
 ## Test
 
-`RecordDateTest.anExtensionThatIsTakenBackLeavesTheAnnouncedPaymentTime`.
+`RecordDateTest.anExtensionThatIsTakenBackLeavesTheAnnouncedPaymentTime`, and the test after it. The next shows what is still open, and is expected to fail.

@@ -185,7 +185,21 @@ class MarketClaimTest extends NamedDesks {
   }
 
   @Test
-  void aBuyerThatHasNotHeardOfTheActionLeavesItsSellerNoFalseClaim() {
+  void aBuyerThatHasNotHeardOfTheActionLeavesItsSellersClaimInDoubt() {
+    sellLateToABuyerThatHasNotHeard();
+
+    assertThat(claims("alpha")).singleElement().matches(MarketClaim::isInDoubt);
+  }
+
+  @Test
+  @ExpectedToFail(value = "late-notice-gives-one-sided-claim", withExceptions = AssertionError.class)
+  void thatSellerListsNoClaimAtAll() {
+    sellLateToABuyerThatHasNotHeard();
+
+    assertThat(claims("alpha")).isEmpty();
+  }
+
+  private void sellLateToABuyerThatHasNotHeard() {
     net.tamper =
         hop ->
             hop.message() instanceof Message.Notice && hop.to().equals("beta")
@@ -198,7 +212,6 @@ class MarketClaimTest extends NamedDesks {
     talkLater();
 
     assertAll(Status.SETTLED, sale, purchase);
-    assertThat(claims("alpha")).singleElement().matches(MarketClaim::isInDoubt);
   }
 
   @Test

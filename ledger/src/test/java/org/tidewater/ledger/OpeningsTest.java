@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tidewater.ledger.TestNetwork.MAIN;
 import static org.tidewater.ledger.TestNetwork.SHARE;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.AccountPath;
@@ -47,6 +48,13 @@ class OpeningsTest {
   void itsReferenceBarsNoOtherAccountsPosition() {
     assertThat(send("second", "to fund/loaded", new Order.Move(MAIN, OTHER, shares(10), true)))
         .isInstanceOf(Result.Accepted.class);
+  }
+
+  @Test
+  @ExpectedToFail(value = "opening-position-is-booked-twice", withExceptions = AssertionError.class)
+  void anotherReferenceDoesNotBookItAgain() {
+    assertThat(send("first", "again", new Order.Move(MAIN, LOADED, shares(10), true)))
+        .isInstanceOf(Result.Refused.class);
   }
 
   private Result send(String client, String reference, Order order) {

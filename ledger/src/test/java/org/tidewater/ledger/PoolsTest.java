@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -293,6 +294,40 @@ class PoolsTest extends LostSpanFixture {
     assertThat(named("b")).extracting(Instruction::status).isEqualTo(Status.SETTLED);
     assertThat(send(changed(parts.getLast(), order -> order.remarked(Remarks.NONE))))
         .isInstanceOf(Result.Refused.class);
+  }
+
+  @Test
+  void soDoesOneThatASecondPersonApproves() {
+    List<Command.Instruct> parts = List.of(part("a", OTHER, 30, 2), part("b", THIRD, 10, 2));
+    backUp();
+    sell();
+    parts.forEach(this::send);
+    net.pass(10_000);
+    lose("beta");
+    net.pass(1_000);
+    send(new Approving.SetRule(FOUR_EYES, Revision.ANY));
+    assertThat(claim(Pooling.gather(parts, UnaryOperator.identity(), new Hasher())))
+        .isEqualTo(refused(Refusal.AWAITS_APPROVAL));
+    net.restoreTwin("beta");
+
+    String id = beta().proposals().waiting("", net.nowMillis).findFirst().orElseThrow().id();
+    send(new Access.FromFile(new ClientId("second"), Rights.TRADER, new Approving.Decide(id, true)));
+
+    assertThat(named("a")).extracting(Instruction::status).isEqualTo(Status.SETTLED);
+    assertThat(holdings().get(1)).isEqualTo(30);
+  }
+
+  @Test
+  @ExpectedToFail(value = "other-trade-id-passes-as-copy", withExceptions = AssertionError.class)
+  void aPartWithAnotherTradeIdIsNoCopy() {
+    Function<String, Command.Instruct> withId =
+        id ->
+            changed(
+                part("a", OTHER, 30, 2),
+                one -> one.remarked(one.remarks().described("TRAD\u001f" + id, PartList.NONE)));
+    send(withId.apply("trade-1"));
+
+    assertThat(send(withId.apply("trade-2"))).isInstanceOf(Result.Refused.class);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import java.util.List;
 import java.util.Map;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.tidewater.ledger.command.Command;
@@ -97,17 +98,51 @@ class RecordDateTest extends ActionFixture {
 
   @Test
   void anExtensionThatIsTakenBackLeavesTheAnnouncedPaymentTime() {
+    ActionTerms terms = announceWithAPaymentTime();
+    closeAt(firstMillis + 30_000);
+    net.restoreTwin("M");
+    closeAt(firstMillis + 20_000);
+
+    assertARetractionRestores(terms);
+  }
+
+  @Test
+  void evenIfThatExtensionWasLost() {
+    ActionTerms terms = announceWithAPaymentTime();
+    backUp();
+    extendAndRebuild();
+
+    assertARetractionRestores(terms);
+  }
+
+  @Test
+  @ExpectedToFail(value = "retracted-extension-pays-early", withExceptions = AssertionError.class)
+  void orTheAnnouncementToo() {
+    ActionTerms terms = announceWithAPaymentTime();
+    extendAndRebuild();
+
+    assertARetractionRestores(terms);
+  }
+
+  private ActionTerms announceWithAPaymentTime() {
     ActionId id = ActionId.of("DIV-2");
     var terms =
         new ActionTerms(
             id, ActionTerms.Type.DIVIDEND, SHARE, EURO, 1, 1, firstMillis, firstMillis + 10_000, 0);
     announce(terms);
-    closeAt(firstMillis + 30_000);
-    net.restoreTwin("M");
-    closeAt(firstMillis + 20_000);
-    closeAt(firstMillis);
+    return terms;
+  }
 
-    assertThat(net.ledgers.get("M").corporateActions().find(id).terms()).isEqualTo(terms);
+  private void extendAndRebuild() {
+    closeAt(firstMillis + 30_000);
+    rebuild("M");
+    net.apply("M", new Command.Restrict(null, false, Revision.ANY, true));
+    net.pass(1_000);
+  }
+
+  private void assertARetractionRestores(ActionTerms terms) {
+    closeAt(firstMillis);
+    assertThat(net.ledgers.get("M").corporateActions().find(terms.id()).terms()).isEqualTo(terms);
   }
 
   private void rebuildAndPayByTheRecordAt(long millis) {
