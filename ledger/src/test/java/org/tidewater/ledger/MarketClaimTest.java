@@ -192,7 +192,9 @@ class MarketClaimTest extends NamedDesks {
   }
 
   @Test
-  @ExpectedToFail(value = "late-notice-gives-one-sided-claim", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "late-notice-gives-one-sided-claim",
+      withExceptions = AssertionError.class)
   void thatSellerListsNoClaimAtAll() {
     sellLateToABuyerThatHasNotHeard();
 

@@ -12,11 +12,11 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Allocation;
@@ -311,7 +311,8 @@ class PoolsTest extends LostSpanFixture {
     net.restoreTwin("beta");
 
     String id = beta().proposals().waiting("", net.nowMillis).findFirst().orElseThrow().id();
-    send(new Access.FromFile(new ClientId("second"), Rights.TRADER, new Approving.Decide(id, true)));
+    send(
+        new Access.FromFile(new ClientId("second"), Rights.TRADER, new Approving.Decide(id, true)));
 
     assertThat(named("a")).extracting(Instruction::status).isEqualTo(Status.SETTLED);
     assertThat(holdings().get(1)).isEqualTo(30);

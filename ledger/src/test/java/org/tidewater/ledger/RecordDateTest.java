@@ -6,9 +6,9 @@ import static org.tidewater.ledger.TestNetwork.SHARE;
 
 import java.util.List;
 import java.util.Map;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.command.Command;
 import org.tidewater.ledger.command.CorporateAction;
 import org.tidewater.ledger.command.Result;
