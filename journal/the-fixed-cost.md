@@ -74,6 +74,18 @@ The last row only told each leader that its followers were distant. Both beats n
 A hub's longer beat **shortened** the wait. An institution's costs about 100 ms where there is room, and saves a quarter of its time and a third of its packets.
 This network has five institutions for four other ledgers, and `full` has nine for each. So there the institutions' gain is the larger, and the hubs' the smaller.
 
+## A check on other traffic
+
+The same network then ran another seed at 130 trades a second, on a quieter host. Every trade that could settle did. The first row already has the client's rule and the keeper's.
+
+| Each turn | Wakings | The network, ms | p50, ms | p99, ms |
+|---|---|---|---|---|
+| The old beats and steps | 7,925; 8,167 | 1,760; 1,726 | 334; 307 | 499; 575 |
+| As shipped, with near followers | 6,834; 6,381 | 1,560; 1,659 | 315; 338 | 446; 565 |
+| As shipped, with distant ones | 6,583; 6,012; 6,756 | 1,394; 1,515; 1,389 | 360; 415; 341 | 543; 695; 519 |
+
+So with distant followers it took 13% to 20% less time, and the typical trade waited about 50 ms longer. The time that is freed shortens the wait only where threads queue for a core, and these hardly did. Separate machines must show that gain.
+
 ## What lost
 
 | Option | Why |
