@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.admission.Pacer;
@@ -560,6 +561,29 @@ class PacingTest {
     net.run();
 
     assertThat(net.hops).noneMatch(hop -> hop.from().equals("alpha"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aChildIsToldOfABusyRouteOnlyFromTheFourthLevel(boolean isPromised) {
+    if (isPromised) {
+      net.ledgers.keySet().forEach(name -> net.apply(name, new Command.Levelling.Promise()));
+      net.run();
+    }
+    net.hold(hop -> hop.from().equals("bank1") && hop.to().equals("C"));
+    taken("alpha", 300);
+    net.run();
+    net.forge("C", "bank1", new Message.Pong(0));
+    net.run();
+    net.hops.clear();
+
+    taken("alpha", 64);
+    net.run();
+
+    assertThat(net.hops)
+        .filteredOn(hop -> hop.to().equals("alpha") && hop.message() instanceof Message.Pong)
+        .isNotEmpty()
+        .allMatch(hop -> ((Message.Pong) hop.message()).isBusy() == isPromised);
   }
 
   @Test
