@@ -264,7 +264,7 @@ We suspected the new rule for starved leaders, since the roots' leaders moved be
 Without north, a commit needs both replicas that are left, so a pause at either stops every trade. The spans of the other moves between south and the far site, after the first elections, settled 65,600 to 78,500 a second.
 
 **Inferred.** These processes start with 3 GB of a 12 GB heap, and have `-XX:GCTimeRatio=49` and `-XX:+AlwaysPreTouch`. So G1 answers time in pauses with more heap, and touches all of it before it goes on. We kept no collector's log.
-[The same fault](long-pauses-and-fair-lines.md) was mended for networks on one machine with `-XX:GCTimeRatio=1`. Neither that nor a heap of fixed size has been tried here.
+[The same fault](long-pauses-and-fair-lines.md) was mended for networks on one machine with `-XX:GCTimeRatio=1`. Neither that nor a heap of fixed size had been tried here. Hubs now have [a fixed heap](bugs/heap-grows-in-a-pause.md).
 
 **Guesses.** The starved-leader rule probably made the moves to the far site, since no other rule about load sends a root there. It may have deepened the second dip, which began before the pause. In the third, it probably sent the cash root there at 378 s, from a machine that was losing half its time. That lead came home only at 461 s.
 A smaller dip, to 47,400 at 335 s, had no such pause. The depository's only follower was losing 43% then.
