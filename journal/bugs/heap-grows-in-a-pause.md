@@ -23,13 +23,13 @@ A busy process began with part of its heap, and touched new heap at once. G1 ans
 | From 1,000 to 4,000 | 221, 385, 473, 752, 780, 1,280 and **1,676** | 154 | 7 |
 | Fixed at 4,000 | None | 263 | 28 |
 
-Both runs were short of cores, and settled about 11,000 a second with a p99 of 4 to 5 s. A run that began with 2,400 MiB and was offered 30,000 a second did not grow. Two more with the fixed heap ended in funding, with transfers to the rig's mock children unsettled. Their replicas had started up to 10 s apart.
+Both runs were short of cores, and settled about 11,000 a second with a p99 of 4 to 5 s. A run that began with 2,400 MiB and was offered 30,000 a second did not grow. Two more with the fixed heap ended in funding, with transfers to the rig's mock children unsettled. We did not find why. Their replicas had started up to 10 s apart, but an earlier build that was started so passed, as did one more run with the fixed heap.
 
 We did not take `-XX:GCTimeRatio=1`, as packed processes have. A heap still grows with it when a marking ends, and [that has caused elections](../long-pauses-and-fair-lines.md#what-is-left).
 
 ## Cost
 
-The process starts later, by up to 3.5 s of one core for each gigabyte that the machine's host has yet to supply. By that figure a root on four cores may take 6 s longer. Hubs that share a machine now hold their whole shares of its memory, where they began with three fifths.
+The process starts later, for each gigabyte that the machine's host has yet to supply. That took up to 5 s of one core on this overloaded machine, and 0.5 to 1.7 s on those of the large runs. At 5 s, a root on four cores takes 9 s longer. Hubs that share a machine now hold their whole shares of its memory, where they began with three fifths.
 
 ## Test
 
