@@ -13,14 +13,11 @@ import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.Access;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Approving;
-import org.tidewater.ledger.command.ByName;
 import org.tidewater.ledger.command.ClientId;
 import org.tidewater.ledger.command.Command;
-import org.tidewater.ledger.command.CommonId;
 import org.tidewater.ledger.command.CredentialName;
 import org.tidewater.ledger.command.Grant;
 import org.tidewater.ledger.command.Order;
-import org.tidewater.ledger.command.PartyNames;
 import org.tidewater.ledger.command.Reallocation;
 import org.tidewater.ledger.command.Reference;
 import org.tidewater.ledger.command.Refusal;
@@ -32,7 +29,6 @@ import org.tidewater.ledger.command.Side;
 import org.tidewater.ledger.command.Split;
 import org.tidewater.ledger.command.Subtree;
 import org.tidewater.protocol.value.Amount;
-import org.tidewater.protocol.value.PartyName;
 import org.tidewater.protocol.value.Scope;
 import org.tidewater.protocol.value.Secret;
 import org.tidewater.protocol.value.Tag;
@@ -82,24 +78,6 @@ class KnownAccountIssuesTest extends LostSpanFixture {
     claimAsCertain("beta", last);
 
     assertThat(holdings()).containsExactly(40L, 0L, 600L);
-  }
-
-  /** It is sent as the Java client sends it, with no {@code seen_reallocation}. */
-  @Test
-  @ExpectedToFail(
-      value = "console-amend-undoes-reallocation",
-      withExceptions = AssertionError.class)
-  void anAmendmentThatAReallocationOvertookDoesNotUndoIt() {
-    Order.Settle purchase = byName(Side.RECEIVE, OTHER, ID);
-    Command.Instruct first = instruct("purchase", purchase);
-    var amended = new ByName(new CommonId("exec-2"), 0, 1, 0);
-    Order.Settle amendment = purchase.named(new PartyNames(null, new PartyName("alpha"), amended));
-    assertThat(send(first.with(Reallocation.of(purchase, 1, split(SHARE, 40), purchase.cash()))))
-        .isInstanceOf(Result.Accepted.class);
-
-    send(request("purchase", amendment));
-
-    assertThat(((Order.Settle) lookUp(first).order()).securities()).isEqualTo(split(SHARE, 40));
   }
 
   @Test

@@ -442,7 +442,8 @@ final class Replication {
         new PeerMessage.Pulse(
             (int) (follower.dueMillis - nowMillis),
             patienceMillis(follower, nowMillis),
-            isStranded());
+            isStranded(),
+            context.stalls().isFlooded(nowMillis));
     boolean passes =
         follower.passage.carrier() != Vote.NOBODY
             && !follower.probing
@@ -500,7 +501,9 @@ final class Replication {
       int periodMillis = rests ? RaftGroup.REST_MILLIS : beatOf(follower);
       return nextBeat(nowMillis + periodMillis / 5, periodMillis);
     }
-    return follower.spare ? nextBeat(nowMillis, beatOf(follower)) : nowMillis + NEWS_MILLIS;
+    return follower.spare
+        ? nextBeat(nowMillis, beatOf(follower))
+        : nowMillis + NEWS_MILLIS + context.stalls().lullMillis();
   }
 
   private static int beatOf(Progress follower) {
