@@ -3,7 +3,6 @@ package org.tidewater.ledger.corporate;
 import java.util.Map;
 import java.util.TreeMap;
 import org.tidewater.ledger.context.Context;
-import org.tidewater.ledger.section.Section;
 import org.tidewater.protocol.value.ActionTerms;
 import org.tidewater.protocol.value.Asset;
 import org.tidewater.protocol.wire.ByteReader;
@@ -45,21 +44,18 @@ final class CheckedSecurities {
     return (long) ENTRY_BYTES * (confirmed.size() + corrected.size());
   }
 
-  Section section() {
-    return Section.flat(
-        "checked-securities",
-        out -> {
-          write(confirmed, out);
-          write(corrected, out);
-        },
-        in -> {
-          restore(confirmed, in);
-          restore(corrected, in);
-        });
+  void write(ByteWriter out) {
+    write(confirmed, out);
+    write(corrected, out);
   }
 
   private static void write(Map<Asset, Long> times, ByteWriter out) {
     out.writeList(times.entrySet(), (one, _) -> one.getKey().write(out.writeLong(one.getValue())));
+  }
+
+  void restore(ByteReader in) {
+    restore(confirmed, in);
+    restore(corrected, in);
   }
 
   private static void restore(Map<Asset, Long> times, ByteReader in) {

@@ -574,8 +574,16 @@ public final class CorporateActions implements RecordDates {
             () -> Frozen.inOrder(register.freeze(), Frozen.copyOf(this::write)),
             this::restore),
         retention.section(),
-        checked.section(),
-        depository.section(),
+        Section.flat(
+            "action-times",
+            out -> {
+              checked.write(out);
+              depository.writeOvertakenPayments(out);
+            },
+            in -> {
+              checked.restore(in);
+              depository.restoreOvertakenPayments(in);
+            }),
         claims.section());
   }
 

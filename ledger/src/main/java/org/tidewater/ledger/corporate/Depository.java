@@ -16,7 +16,6 @@ import org.tidewater.ledger.link.Link;
 import org.tidewater.ledger.rulebook.BusinessCalendar;
 import org.tidewater.ledger.rulebook.Instrument;
 import org.tidewater.ledger.seal.HolderCode;
-import org.tidewater.ledger.section.Section;
 import org.tidewater.ledger.table.Timers;
 import org.tidewater.protocol.message.Message;
 import org.tidewater.protocol.value.ActionId;
@@ -282,19 +281,17 @@ final class Depository {
         .orElse(null);
   }
 
-  Section section() {
-    return Section.flat(
-        "overtaken-payments",
-        out ->
-            out.writeList(
-                overtakenPayments.entrySet(),
-                (one, _) -> one.getKey().write(out.writeLong(one.getValue()))),
-        in -> {
-          for (int left = in.readCount(); left > 0; left--) {
-            long millis = in.readLong();
-            overtakenPayments.put(ActionId.read(in), millis);
-          }
-        });
+  void writeOvertakenPayments(ByteWriter out) {
+    out.writeList(
+        overtakenPayments.entrySet(),
+        (one, _) -> one.getKey().write(out.writeLong(one.getValue())));
+  }
+
+  void restoreOvertakenPayments(ByteReader in) {
+    for (int left = in.readCount(); left > 0; left--) {
+      long millis = in.readLong();
+      overtakenPayments.put(ActionId.read(in), millis);
+    }
   }
 
   void write(ByteWriter out) {
