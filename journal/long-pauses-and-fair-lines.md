@@ -31,5 +31,5 @@ No earlier build was run beside these. `full-size cold` ran twice at `0a201260`,
 
 ## What is left
 
-- In both runs with elections, the longest pauses were all remarks. G1 grows a heap there until 40% is free, so we think that this is the first touch again. A lower `MinHeapFreeRatio`, or a larger first heap, is untried.
+- In both runs with elections, the longest pauses were all remarks. G1 grows a heap there until 40% is free, so we think that this is the first touch again. It was, and [a lower `MinHeapFreeRatio` mends it](bugs/heap-grows-in-a-pause.md).
 - A hub on a machine of its own touches new heap at once too, and still grows it to shorten pauses. Its young generation is not fixed, so more heap does help it. We could not measure that on one machine, and left it.

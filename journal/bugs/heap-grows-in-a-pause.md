@@ -1,36 +1,29 @@
-# A root stood still for seconds while its heap grew
+# A large local network stands still while its heaps grow
 
 ## Found by
 
-The run on 128 machines, as [three dips](../where-the-time-goes.md#the-three-dips).
+[The trace of the tail](../the-tail.md). Two [auctions at full size](../long-pauses-and-fair-lines.md#at-full-size) had earlier shown pauses of 1.2 s, and a thousand elections.
 
 ## How it showed
 
-A root's replica stopped for up to 4 s and took gigabytes of memory meanwhile. With a site away, a pause at either replica stopped every trade.
+An auction of 420,000 fills ran on 190 ledgers and nine cores, with first heaps of 2.5 GB. The three nodes' longest pauses were 296, 483 and 347 ms. Each was the end of a marking, and grew the heap by 700 to 900 MB.
 
 ## Cause
 
-A busy process began with part of its heap, and touched new heap at once. G1 answers time in pauses with more heap, and adds it inside a pause. A virtual machine can take seconds over a fresh gigabyte.
+At that pause G1 grows the heap until 40% of it is free, and it counts the garbage that it is about to collect as used. A large network's nodes touch new heap at once, which takes half a second for each gigabyte.
 
 ## Fix
 
-`provision` gives such a process `-Xms` equal to `-Xmx`. So that a huge machine does not take minutes to start it, that heap is at most 10,304 MiB, which holds the largest memory limit that is given unasked. `--memory-limit` and `--size` raise it.
-
-`root-load` at 60,000 a second, with six replicas on three cores of a busy machine, one run each. The first heap has the proportions of those in the large run.
-
-| Heap, MiB | Pauses that added over 200 MiB, ms | The longest other pause, ms | All six JVMs had started after, s |
-|---|---|---|---|
-| From 1,000 to 4,000 | 221, 385, 473, 752, 780, 1,280 and **1,676** | 154 | 7 |
-| Fixed at 4,000 | None | 263 | 28 |
-
-Both runs were short of cores, and settled about 11,000 a second with a p99 of 4 to 5 s. A run that began with 2,400 MiB and was offered 30,000 a second did not grow. Two more with the fixed heap ended in funding, with transfers to the rig's mock children unsettled. Their replicas had started up to 10 s apart.
-
-We did not take `-XX:GCTimeRatio=1`, as packed processes have. A heap still grows with it when a marking ends, and [that has caused elections](../long-pauses-and-fair-lines.md#what-is-left).
+Those nodes ask for 20%, which still leaves room for the young generation. In the same auction the longest pauses were then 97, 99 and 92 ms. That is one run each, and both had elections: 20 before and 28 after. It was not timed at full size.
 
 ## Cost
 
-The process starts later, by up to 3.5 s of one core for each gigabyte that the machine's host has yet to supply. By that figure a root on four cores may take 6 s longer. Hubs that share a machine now hold their whole shares of its memory, where they began with three fifths.
+A heap that is nearly full is marked more often: those nodes paused 231 times against 199, though for 13% less time in all.
+
+## What is left
+
+G1 also grows a heap when pauses take much of the time, and sooner the further it is from its limit. One that began at 4 GB of 34 did so once, in a pause of 412 ms.
 
 ## Test
 
-`MachinePlacementTest.aHubsHeapCannotGrowWithinAPause` and `aHubOnAHugeMachineTakesOnlyWhatItsMemoryLimitNeeds`.
+`PackingTest.aHeapThatIsTouchedAsItGrowsKeepsLittleFree` holds the option. `experiments/tail/trace` keeps the collectors' logs.

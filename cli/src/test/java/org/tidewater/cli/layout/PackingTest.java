@@ -15,6 +15,7 @@ import org.tidewater.network.topology.Topology;
 import org.tidewater.network.topology.TrafficSample;
 import org.tidewater.protocol.value.LedgerName;
 import org.tidewater.protocol.value.Tree;
+import org.tidewater.server.config.Address;
 
 class PackingTest {
   private static final Topology FULL = Networks.full(new SplittableRandom(1));
@@ -62,6 +63,16 @@ class PackingTest {
         .filteredOn(loop -> loop.contains(leaves.getFirst()))
         .singleElement()
         .satisfies(loop -> assertThat(loop).hasSize(2));
+  }
+
+  @Test
+  void aHeapThatIsTouchedAsItGrowsKeepsLittleFree() {
+    Plan plan = Packing.toFit(FULL, 3, 32, Traffic.even(FULL)).plan((_, _) -> Address.loopback(1));
+
+    assertThat(plan.processes())
+        .map(JvmOptions.local(plan)::packed)
+        .allSatisfy(options ->
+            assertThat(options).contains("-XX:+AlwaysPreTouch", "-XX:MinHeapFreeRatio=20"));
   }
 
   private static List<List<LedgerName>> loops(Topology topology, int replicas, int cores) {
