@@ -241,7 +241,8 @@ public final class JvmOptions {
     if (process.loops().stream().mapToInt(loop -> loop.ledgers().size()).sum() == 1) {
       options = join(options, List.of(SPARE_CORES));
     }
-    // At its usual 40%, G1 would add and touch a quarter more heap in the pause that ends a marking.
+    // At its usual 40%, G1 would add and touch a quarter more heap in the pause that ends a
+    // marking.
     List<String> touched = List.of("-XX:+AlwaysPreTouch", "-XX:MinHeapFreeRatio=20", WARM_UP);
     return onHugePages(large ? join(options, touched) : options);
   }
