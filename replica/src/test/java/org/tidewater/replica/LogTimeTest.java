@@ -152,8 +152,19 @@ class LogTimeTest {
     assertThat(network.leader(Rig.RESERVE).replica().vouchForClocks())
         .as("a word for clocks that its processes do not believe yet")
         .isFalse();
-    network.run(SteadyClock.PROBATION_MILLIS);
-    assertThat(network.wallMillis() - logMillis(network.leader(Rig.RESERVE))).isBetween(0L, 1_000L);
+
+    // With its parent unheard it runs no timers, so its log is read as the first entry comes.
+    Machine at = network.leader(Rig.RESERVE);
+    long heldMillis = logMillis(at);
+    long endMillis = network.nowMillis + SteadyClock.PROBATION_MILLIS;
+    while (logMillis(at) == heldMillis && network.nowMillis < endMillis) {
+      network.run(1);
+    }
+    assertThat(network.wallMillis() - logMillis(at)).isBetween(0L, 1_000L);
+
+    at.replica().vouchForDisk();
+    network.run(5_000);
+    assertThat(network.wallMillis() - logMillis(at)).isBetween(0L, 1_000L);
   }
 
   @Test
