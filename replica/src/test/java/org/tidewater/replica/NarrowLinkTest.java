@@ -58,7 +58,7 @@ class NarrowLinkTest {
   @ValueSource(booleans = {true, false})
   void aLineThatIsSecondsBehindCarriesFewCopies(boolean upward) {
     // A long run of bare acknowledgements looks like a cut, and a detour copies what is queued.
-    List<Long> positions = positionsOnASlowLine(upward);
+    List<Long> positions = positionsOnASlowLine(upward, TRADES);
 
     assertThat(positions).hasSizeLessThan(Set.copyOf(positions).size() * 3 / 2);
   }
@@ -66,23 +66,26 @@ class NarrowLinkTest {
   @Test
   @ExpectedToFail(value = "narrow-link-collapses", withExceptions = AssertionError.class)
   void itCarriesNone() {
-    assertThat(positionsOnASlowLine(true)).doesNotHaveDuplicates();
-    assertThat(new NarrowLinkTest().positionsOnASlowLine(false)).doesNotHaveDuplicates();
+    // Whether one burst leaves the line silent for long enough is luck.
+    for (int trades : List.of(40, 50, TRADES, 70)) {
+      assertThat(new NarrowLinkTest().positionsOnASlowLine(true, trades)).doesNotHaveDuplicates();
+      assertThat(new NarrowLinkTest().positionsOnASlowLine(false, trades)).doesNotHaveDuplicates();
+    }
   }
 
-  private List<Long> positionsOnASlowLine(boolean upward) {
+  private List<Long> positionsOnASlowLine(boolean upward, int trades) {
     LedgerName from = upward ? Rig.SELLER : Rig.RESERVE;
     LedgerName to = upward ? Rig.RESERVE : Rig.SELLER;
     rig.run(2_000);
     long start = rig.nowMillis;
     Line line = new Line();
     rig.drop = frame -> crosses(frame, from, to) && line.take(frame);
-    for (int i = 0; i < TRADES; i++) {
+    for (int i = 0; i < trades; i++) {
       Orders.trade(rig, "trade" + i);
     }
     rig.runUntil(() -> {
       line.carry(2);
-      return IntStream.range(0, TRADES).allMatch(this::isSettled);
+      return IntStream.range(0, trades).allMatch(this::isSettled);
     });
 
     assertThat(rig.nowMillis - start).isGreaterThan(2_000);
