@@ -81,7 +81,7 @@ The wait for the host falls from run to run, here and in both series in [the ear
 | Only once a guess is overdue | 789; 2,054; 2,975; 2,735 | 21; 174; 136; 79 | Not run |
 | None | Not counted | 27; 183; 161; 79 | 96,599; 11,055; 27 |
 
-Without hints the network still collapsed, and more accepted trades expired in the model. So we shipped neither, and kept [the patch](../experiments/fewer-hints). One hint for each guess, in place of one at each review, needs a bit in its row and is the next thing to try.
+Without hints the network still collapsed, and more accepted trades expired in the model. So we shipped neither, and kept [the patch](../experiments/fewer-hints). [One hint for each guess](one-hint.md) has since replaced one at each review.
 
 ## What lost, and wrong guesses
 

@@ -10,13 +10,15 @@ At `0a201260`, 35 and 24 of a million trades were taken on both sides and then e
 
 ## Cause
 
-It is not known for those that are left. `medium` at 10,000 a second, on eight cores, lost none.
-The load model loses none at eight times what it first carries, and 687 at twelve times. Nearly all of those came in its first second and a half, before a ledger knew its route's speed. The real runs may have another cause.
+Most ledgers [took no notice of the lag](../one-lag-for-all.md) until they had many sides open and had settled some. Meanwhile they took everything. The model lost 381 trades at twelve times what it first carries.
 
 ## Fix
 
-It is open. [One controller](../one-controller.md) halves the model's loss. That came after [refusing last retries](../last-retries.md) and [a fairer line at each host](../long-pauses-and-fair-lines.md). The next step is to print when each side of a lost trade was taken, at full size.
+The lag now counts at every ledger on a busy route, whether or not anything settles. That cold start loses none. [One controller](../one-controller.md), [refusing last retries](../last-retries.md) and [a fairer line at each host](../long-pauses-and-fair-lines.md) came before.
+
+**Part is open.** What is taken in the first second or two, before any lag shows, can still be more than the network carries in a trade's whole time.
+`bench` now writes when each side of an expired trade was accepted, in `expired.csv`.
 
 ## Test
 
-`OverloadByNameTest.andOneAtTwelveTimes` is expected to fail.
+`OverloadByNameTest.andOneAtTwelveTimes` and `aColdStartAmongManyLightLedgers`. `andOneAtTwentyFourTimes` is expected to fail.

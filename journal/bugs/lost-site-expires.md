@@ -22,7 +22,7 @@ A guess is that they were accepted just before one of [that run's stalls](../whe
 
 ## Fix
 
-It is open. The next step is to list when each side of such a trade was accepted, and by which ledger.
+It is open. `bench` now lists when each side of such a trade was accepted, and by which ledger, in `expired.csv`. That run has not been repeated since [all ledgers read one lag](../one-lag-for-all.md).
 
 ## Test
 

@@ -38,6 +38,8 @@ None was kept. Each adds notes to right guesses just when a route lags, and none
 Since `30d361b4` none of those expires. The buyer's wait before its offer had been counted from its instruction, and had grown with the lag of any stall. It now ends when ten seconds are left.
 With deadlines 14 s away 25 of the 324 still expire, and with 13 s, 118.
 
+In a lasting overload, most such trades expire, [whatever the hints](../one-hint.md).
+
 ## Test
 
-`OverloadTest.evenWithDeadlinesFifteenSecondsAway` and `evenIfAllDoWithDeadlinesFifteenSecondsAway`. `soDoesOneWhoseAmountsDifferUnderOneId` has the hint. `orFourteen` is expected to fail.
+`OverloadTest.evenWithDeadlinesFifteenSecondsAway` and `evenIfAllDoWithDeadlinesFifteenSecondsAway`. `soDoesOneWhoseAmountsDifferUnderOneId` has the hint. `orFourteen` is expected to fail, and so is `OverloadByNameTest.aFloodInWhichSomeAmountsDiffer`.

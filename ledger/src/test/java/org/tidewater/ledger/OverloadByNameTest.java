@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.LoadModel.Bottleneck;
 import org.tidewater.ledger.LoadModel.Trade;
 import org.tidewater.ledger.command.Allegement;
@@ -150,6 +151,23 @@ class OverloadByNameTest {
   @Test
   void andOneAtTwelveTimes() {
     assertNoneIsLostOrLate(startCold(15));
+  }
+
+  @Test
+  @ExpectedToFail(value = "cold-start-expires", withExceptions = AssertionError.class)
+  void andOneAtTwentyFourTimes() {
+    assertNoneIsLostOrLate(startCold(30));
+  }
+
+  @Test
+  @ExpectedToFail(value = "near-miss-expires-in-lag", withExceptions = AssertionError.class)
+  void aFloodInWhichSomeAmountsDiffer() {
+    LoadModel model = new LoadModel(6, Bottleneck.ALL_PROCESSORS, 500, 15).byName(true);
+    model.restsTogether = true;
+    model.buyersWhoRoundUp = 2;
+    model.offer(1_500, 20_000);
+
+    assertNoneIsLostOrLate(model);
   }
 
   /** Most of these ledgers settle too little to know that the network is overloaded. */
