@@ -18,14 +18,14 @@ A cold network settled a tenth of its warm rate for 30 s, even with no hints. We
 | Sides refused, with their retries | 6,700 | 17,100 | 34,900 | 27,800 |
 | Boxes and notes, on all links | 0 | 350 | 12,300 | 5,500 |
 
-Two thirds of the accepted sides had a refused counterparty. The ten busiest ledgers took under a tenth of their sides, and the lighter half took about half. Four things caused that.
+Two thirds of the accepted sides had a refused counterparty. After the first two seconds the ten busiest ledgers took under a tenth of their sides, and the lighter half took about half. Four things caused that.
 
 - **Nearly every ledger read no lag.** It counted only with 48 sides open, and only in a sample in which something had settled.
 - **A light ledger asked late.** It sent a `PING` after 64 messages, which took it four seconds.
 - **On a warm network, a light ledger kept its slack,** since it has no line. So it put up with 400 ms more lag than a busy one.
 - **Every ledger has the same 32 places.** That is seconds of a light ledger's work, and a moment of a busy one's.
 
-The ten seconds with no new work went on three things: retries, which reached three times the rate of new sides; sides that had started in vain, and their notes; and the compilers, which took 2.3 of the 7 cores throughout.
+The ten seconds with no new work went on three things: retries, which went on at about the rate at which new sides had come; sides that had started in vain, and their notes; and the compilers, which took 2.3 of the 7 cores throughout.
 All 46,920 late answers were refusals. From reading, a client whose batch went unanswered cannot take a 429 as final, and sends it until it is logged.
 
 ## When the expired trades were accepted
@@ -63,11 +63,11 @@ One deterministic run of `LoadModel` each, by name, with one hint. Each row adds
 
 | Try | Result |
 |---|---|
-| Every ledger always counts the lag | It needs no new message. But a light network that only stalls then left up to 283 of its 324 trades unsettled, against none |
+| Every ledger always counts the lag | It needs no new message. But a light network that only stalls then left up to 287 of its 324 trades unsettled, against none |
 | Only a busy route counts, and not a ledger's own open sides | Behind a slow bank with most sellers away, up to 588 were told late |
 | No slack at all | As good in a flood, but a lost site needs it |
 | The usual lag falls slowly | The door stopped swinging, and stayed shut after the overload: 8,609 settled against 12,027 |
-| Fewer places for light ledgers in a long lag | A fifth more settled with far deadlines, and less with near ones |
+| Fewer places for light ledgers in a long lag | Up to a fifth more settled with far deadlines, and less with near ones |
 | A higher aim for the window, or a steeper door | Up to 90% of the capacity in one load, and 51% in another |
 | An earlier `PING` from any command | It showed an internal request to the parent. Only a command that uses the link now sends one |
 
@@ -77,7 +77,7 @@ A `PONG` has a marked form from level 4, of the same size. It tells a child that
 
 ## What is left
 
-- **A cold start is still slow.** With deadlines a minute away, the last draft settled about 600 a second for 30 s, and later 6,700. Light ledgers started dozens of sides for each that a busy one did, and most of those waited for a counterparty that was in line or refused. A window that is a share of each ledger's demand is untried.
+- **A cold start is still slow.** With deadlines a minute away, the last draft settled about 600 a second for 30 s, and later 6,700. For 12 s the ten busiest ledgers took at most 30% of their sides, and the lighter half took nearly all. A window that is a share of each ledger's demand is untried.
 - **The thresholds were searched for.** Several older tests lie near an edge. With 23 messages before an early `PING` they all pass, and with 20 or 24 some do not. `OnePartyTest` is among them, since the place of a `PING` in a batch differs between a house and its funds.
-- **Admission has more constants, not fewer:** this adds six and removes none.
+- **Admission has more constants, not fewer:** this adds five and removes none.
 - **A sudden slowdown still outruns the door.** With its only follower starved, a ledger let 844 of 20,048 accepted trades expire. Nobody was told late.
