@@ -55,6 +55,32 @@ So no loop, root or keeper is full, and the idle cores wait for the disk. Its sy
 
 Within 430 MB a second, 48,000 trades could write 9 KB each, and the three logs alone take 8. A real network gives each replica a disk of its own.
 
+## What the disk counts
+
+`experiments/tail/disk` wrote to it alone, in this order, straight after the runs below.
+
+| Files of 8 MB, written in a ring | MB a second, in each 5 s |
+|---|---|
+| 4 GB, written over | 2,488; 2,929; 2,838; 3,030; 3,011 |
+| 4 GB, deleted and written anew | 1,686; 1,460; 1,473; 1,400; 1,483 |
+| 14 GB, written over | 1,531; 513; 486; 646; 652; 830 |
+| 40 GB | 1,609; 483; 448; 515; 481; 480 |
+
+So it is quick while what is being written fits a cache, which held about 8 GB here, and otherwise takes about 480 MB a second. Deleting does not use that cache up, so reusing the keepers' and the snapshots' files would not put off a spell. A run at 40,000 a second stores over 25 GB.
+
+## Tried at full size
+
+The load is as above. Each row is one run, and the last two also had two marking threads in place of four. The first was on another machine.
+
+| | Waited for the host, s | Settled, thousands | p50; p99, s | A sync of the log, ms | Kept |
+|---|---|---|---|---|---|
+| As shipped | 88 | 1,354 | 1.5; 12.1 | 25 | |
+| A shared host's log of 128 MiB, not up to 512 | 301 | 1,314 | 2.6; 12.5 | 30 | No. The spell came no later |
+| That, and each process gives the disk its history, snapshots and keepers' files 512 KB at a time | 13 | 1,536, which is all | 1.8; 4.2 | 21 | No |
+
+The last is the best lead, though its host was much calmer. It only puts the bulk off: history's syncs took 110 ms, and the logs grew by blank segments meanwhile.
+It is not safe as it stands. A keeper's shared log grows until its other files are synced, and a start reads that log into the heap.
+
 ## On nine cores
 
 A quarter of the network, 190 ledgers, ran on nine cores of a busy machine. Its disk kept up, so these runs show what is left. Equal runs differed by a fifth.
@@ -69,3 +95,14 @@ A quarter of the network, 190 ledgers, ran on nine cores of a busy machine. Its 
 **A short warm-up leaves a leap.** After one long round, the p99 doubled 8 to 20 s into most runs, while the compilers took three times their usual share. After the usual two rounds it did not, in two runs.
 
 **Wrong guesses.** That the leaders' loops were full while their followers idled: that is so only with 280 ledgers on a loop. That three processes' pauses added up to a third of the time: it is a tenth.
+
+## What stands in the way
+
+| Aim | What holds it | The measurement |
+|---|---|---|
+| 48,000 a second within 1 s | That is 1,000 MB a second, on a disk that sustains 430 to 480 | At 40,000, a p99 of 12 s on the disk and 0.8 s in memory. 48,000 in memory was not run |
+| A dependable 24,000 | The same: it needs 500 MB a second, so it holds only while the cache has room | By arithmetic. No run at that rate was traced |
+| The slowest 1% in memory | The collectors' threads take 2.5 cores at times, and the loops then wait twice as long for one | The first table. Fewer marking threads were not timed in memory |
+| An auction of 900,000 fills in 20 s | It writes about 26 KB a fill, or 1,200 MB a second. It also starts slowly, while its paths are compiled | On nine cores, 420,000 fills took 22 s. The first ten settled under 7,000 a second, and the best five 33,000. None was traced at full size |
+
+The one change that was kept shortens [the longest pauses of an auction](bugs/heap-grows-in-a-pause.md). It does not raise the rate.
