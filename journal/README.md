@@ -102,6 +102,8 @@ To begin, read [who decides a trade](who-decides-a-trade.md), [the keeper](keepe
 | [One budget of work](one-budget-of-work.md) | Why did an auction cause elections, and what bounds a host's turn? |
 | [Long pauses and fair lines](long-pauses-and-fair-lines.md) | Why did a host's budget not save the auction? |
 | [Slow syncs](slow-syncs.md) | How does a ledger tell slow disks from a queue? |
+| [One hint for each guess](one-hint.md) | How did hints feed the queue that caused them, and can a guess do without? |
+| [One lag for light and busy ledgers](one-lag-for-all.md) | Why did light ledgers accept the trades that busy ones refused? |
 | [Cold starts](cold-starts.md) | What does a process need before it can carry half of its capacity? |
 | [Noisy readers](noisy-readers.md) | How are reads kept from delaying the trades that share their loop? |
 
@@ -117,6 +119,7 @@ To begin, read [who decides a trade](who-decides-a-trade.md), [the keeper](keepe
 | [Confirming the books](confirming-the-books.md) | How does a replica know that a majority has its books before it answers? |
 | [Slow disks](slow-disks.md) | What if a leader's disk is slow but not dead, or a vote takes longer than an election? |
 | [Slow parts](slow-parts.md) | What if a keeper or a leader is slow, and never silent? |
+| [Who judges a bad leader?](bad-leaders.md) | How does a group leave a leader whose own line is too slow to say so? |
 | [Lost uplinks](lost-uplinks.md) | What if a leader reaches its own group but not a neighbour? |
 | [The manifest](manifest.md) | How does a start know what its disk should hold? |
 | [Whole pages](whole-pages.md) | How does a torn write spare what was synced, and how is rot told from a write that never ended? |
@@ -180,6 +183,7 @@ To begin, read [who decides a trade](who-decides-a-trade.md), [the keeper](keepe
 | [Large ledgers](large-ledgers.md) | How does a full ledger avoid stalls, catch up under load and stay within its heap, and what does the store cost? |
 | [Forty million accounts](forty-million.md) | How small can an account be? |
 | [A long day](a-long-day.md) | What grew with history and size, and what still does? |
+| [An hour's memory](an-hours-memory.md) | Does a process's memory go on rising? |
 | [Abridged blocks](abridged-blocks.md) | How does a small request that names a large block stay cheap? |
 
 ## The ledger's shape and cost
@@ -223,6 +227,8 @@ To begin, read [who decides a trade](who-decides-a-trade.md), [the keeper](keepe
 | [Shared turns](shared-turns.md) | What does a trade cost outside applying, when many ledgers share a loop? |
 | [Two visits for an entry](two-visits.md) | Where does the wait go, and what do the keeper, absent children and a distant site cost? |
 | [The bytes that a trade writes](bytes-on-disk.md) | Why does a trade that logs 9 KB write 31? |
+| [The tail on one machine](the-tail.md) | What do the slowest trades wait for while cores are idle? |
+| [Coming back warm](coming-back-warm.md) | Why do faults cost seconds, and would an ahead-of-time cache help? |
 
 ## Separate machines and sites
 
@@ -236,6 +242,7 @@ To begin, read [who decides a trade](who-decides-a-trade.md), [the keeper](keepe
 | [A starved leader leaves](starved-leaders.md) | How does a leader tell that it is short of a processor, without starting herds? |
 | [A site returns as fast as there is room](return-of-a-site.md) | Why did the waits stay long for a minute after a site came back? |
 | [The round trips without a near site](round-trips-without-a-site.md) | Does a trade then wait for any round trip that no promise needs? |
+| [The fixed cost](the-fixed-cost.md) | What does a ledger spend whatever its rate, and which of that does nobody need? |
 
 ## Each release's figures
 
@@ -250,13 +257,14 @@ To begin, read [who decides a trade](who-decides-a-trade.md), [the keeper](keepe
 | [What the fixes of 0.5.0 cost](cost-of-0.5.md) | What do the fixes of 0.5.0 cost at the brief's burst? |
 | [The constants of 0.6.0](constants-of-0.6.md) | With which thresholds for overload, beats and leadership did it ship? |
 | [What 0.6.0 costs](cost-of-0.6.md) | Did its fixes slow the burst? |
-| [The cost of 0.7.0](cost-of-0.7.md) | What do its fixes cost a plain trade? |
+| [The cost of 0.7.0](cost-of-0.7.md) | What do its fixes cost a plain trade, and what else do they cost? |
 
 ## The checks
 
 | Page | Question |
 |---|---|
 | [The simulator](simulator.md) | Do its faults reach the dangerous states, and would its oracle notice? |
+| [Features in one simulated network](features-together.md) | How are payments judged where two features meet? |
 | [Fresh seeds before 0.4.0](seeds-of-0.4.md) | Why did six of 700 fresh seeds fail? |
 | [Chaos runs](chaos.md) | How are real processes judged from what clients saw? |
 | [The outside check](outside-check.md) | What did faults on separate machines find, and what could the check not see? |

@@ -6,11 +6,13 @@ checks, are in `planted/`. "Reading" means that no run had failed; a test named 
 ## Still open
 
 [Known issues](../docs/start/known-issues.md) lists the bugs that are open. Each bug that was found or taken up after 0.2.0 has a page in [bugs/](bugs), and
-[limits](limits.md) says which faults break no promise. The newest are below, with the misses of our own targets that remain:
+[limits](limits.md) says which faults break no promise. Some are below, with the misses of our own targets that remain:
 
 | Fault | More |
 |---|---|
 | `full-auction` by name told parties late in **two runs of three**. | [An auction by name](bugs/auction-by-name-collapses.md) |
+| On one machine `full` misses 48,000 a second within 1 s, because its disk takes only about **20,000**. | [The tail](the-tail.md) |
+| With keepers' faults, `full` at 5,000 a second has a p99 of **1,824 ms** against 500. | [Coming back warm](coming-back-warm.md) |
 | `due-at-once` fails among all institutions. The first date that a process meets settles at **45%** of capacity against 80%, and other trades' p99 is **1,318 ms** against 1 s. Compiling seems the cause. Later dates still reach only **69% to 75%**, with the cores nearly full. | [Windows](pacing-by-window.md#what-limits-a-date) |
 | `due-at-once --release` fails, at **57%** and **76%** of capacity. Among all institutions, other trades' p99 is **1,246 ms**. Each release is a request of its own. | [Overload](../docs/internals/overload.md#the-scenarios) |
 | JVMs that meet 5,000 trades a second with no warm-up keep them waiting for seconds while they compile. | [Syncing beside the loop](syncing-beside-the-loop.md#a-cold-start) |

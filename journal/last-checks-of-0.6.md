@@ -61,7 +61,7 @@ Only Markdown changed after that. `ReleaseIT`, which checks the archive's links,
 | 50300, 51987 | [An institution served old books beside a fund ledger](bugs/old-institution-serves-beside-fund.md). A script shows that this can give a wrong answer. The second seed looks the same in its trace, and was not studied further | Open, with a test |
 | 50941 | [A rebuilt bank differed from its parent](bugs/wide-rebuild-differs-from-parent.md), and served nothing | Open, with no test and no cause |
 | 50636 | [A trade waited 10.45 s of the 10 allowed](bugs/narrow-leader-keeps-the-lead.md), behind a leader on a narrow line | Open, with no test |
-| 51343 | A custodian had the alarm `parent_unheard` when the oracle looked | Open, with no test. See below |
+| 51343 | A custodian had the alarm `parent_unheard` when the oracle looked | [The oracle looked too soon](bugs/oracle-outruns-late-parent.md) |
 
 In seed 51343 every ledger had just started again, and they became covered from the roots downwards. The custodian's parent got there 1.01 s after the custodian had a leader, which waits 1 s. The oracle looked 11 ms later.
 So the alarm was probably true and about to end, and the oracle too quick, but we did not show that. The seed passes at `11ecd6458`. The two runs part 46 s earlier, so that neither blames nor clears the fix of seed 50444.
