@@ -47,17 +47,21 @@ One deterministic run of `LoadModel` each, by name, with one hint. Each row adds
 
 ## On real processes
 
-`full`'s ledgers, cold, on 7 cores of a machine whose load average went from 20 to 95. **Equal runs differed by more than these builds do, so trust the counts of expiries more than the rates.** Each row is one run.
+`full`'s ledgers, cold, on 7 cores of a machine whose load average went from 20 to 95. **The machine's speed may explain any difference below.** Each row is one run.
 
 | Offered | Build | Settled | Accepted sides that were alone | Accepted and expired | Told late |
 |---|---|---|---|---|---|
 | 6,000 a second for 30 s | `5c8981a6e` | 73,706 | 30% | 234 | 0 |
 | | The last draft, on a busier machine | 65,672 | 26% | 0 | 0 |
+| | **As built,** at `2c7ad6b13`, on a busier machine | 28,945 | 41% | 89 | 411, all refusals |
 | 12,000 a second for 20 s | `5c8981a6e` | 17,414 | 63% | 3,157 | 62,221 |
 | | No hints in a queue | 17,187 | 65% | 500 | 46,920 |
 | | The first draft | 28,498 | 51% | 158 | 0 |
 | | A second, which ignored a lag over 2 s, and whose commits took twice as long | 4,665 | 64% | 3,329 | 226,171 |
 | The same, with deadlines a minute away | The last draft | 125,018 | 23% | 0 | 0 |
+
+**So these runs do not show that the build is better at 6,000 a second.** Its one run settled far less than the old build's, which had a quieter machine. It also holds other changes than the draft did. The two have not been timed in turn on an idle machine.
+The first of its expired trades that we read had been accepted on both sides within 2.5 s of the start, with over 22 s in hand.
 
 ## What failed
 
