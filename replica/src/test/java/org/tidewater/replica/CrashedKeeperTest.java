@@ -43,6 +43,20 @@ class CrashedKeeperTest extends KeptNetwork {
   }
 
   @Test
+  void norLongAfterItBeganWithAnEmptyDisk() {
+    rig.run(21_000);
+    keeper.kill();
+    for (int account = 0; account < 300; account++) {
+      open(SELLER, "meanwhile" + account);
+    }
+    keeper.takesNoParts = true;
+
+    restartKeeper();
+
+    assertReads(SELLER, "meanwhile299");
+  }
+
+  @Test
   void norAfterASecondCrash() {
     keeper.takesNoParts = true;
     for (String account : List.of("first", "second")) {

@@ -191,7 +191,7 @@ final class RunChoice {
 
   /** Lets go of entries that no run has come for. Returns when more is due. */
   long step(long nowMillis) {
-    boolean isAway = feed == null || feed.found() == null;
+    boolean isAway = feed == null || !feed.hasSurveyed();
     heldUntilMillis = isAway ? Math.min(heldUntilMillis, nowMillis + HOLD_MILLIS) : NEVER;
     if (nowMillis >= heldUntilMillis) {
       member.raft().holdAfter(NEVER);

@@ -486,6 +486,10 @@ public final class Feed {
     return obstacle;
   }
 
+  public boolean hasSurveyed() {
+    return holdings != null;
+  }
+
   /** The keeper's last named run when this feed began, once that is known. */
   public @Nullable KeptRun found() {
     return holdings == null ? null : holdings.named();
