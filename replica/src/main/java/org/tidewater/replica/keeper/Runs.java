@@ -215,6 +215,7 @@ final class Runs {
       KeptRun.Bundle held = run.chain().firstPartial(rebase.base());
       return held == null ? null : new KeeperFrame.Stored(held.id(), held.parts(), false);
     }
+    locker.fence(); // A new run trusts the base that a broken one names.
     saveAndSweep();
     KeptRun.Bundle first = rebase.base().bundles().getFirst();
     return new KeeperFrame.Stored(first.id(), first.parts(), true);
