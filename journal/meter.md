@@ -80,3 +80,8 @@ A model that wrote none of these changes judged them. It matched each rise to th
 | By ticket: each root has 0.004 more inputs, 0.003 more entries, and under 0.2 more bytes. Institutions log 0.3 to 0.4 bytes more than the rows above explain, and hubs send 0.04 more | Not traced | Accepted. None is above 0.1%, or can be a cost of each trade |
 
 Allocation fell in every tier, by 15% to 35%. Those budgets, and the others with no id, are to be lowered.
+
+### An earlier PING
+
+A model that did not write [the change](one-lag-for-all.md) judged it by reading. In 1,000 trades a tier has at most 6 more inputs, 4 more entries and 163 more bytes logged, all under 0.2%.
+Accepted. An institution pays it only when its last `PONG` is old, so it is no cost of each trade, and without it the modelled cold start loses accepted trades.
