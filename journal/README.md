@@ -243,6 +243,7 @@ To begin, read [who decides a trade](who-decides-a-trade.md), [the keeper](keepe
 | [A site returns as fast as there is room](return-of-a-site.md) | Why did the waits stay long for a minute after a site came back? |
 | [The round trips without a near site](round-trips-without-a-site.md) | Does a trade then wait for any round trip that no promise needs? |
 | [The fixed cost](the-fixed-cost.md) | What does a ledger spend whatever its rate, and which of that does nobody need? |
+| [The target again](the-target-again.md) | Is anybody still told late at 100,000 a second while a site is lost? |
 
 ## Each release's figures
 
@@ -254,7 +255,7 @@ To begin, read [who decides a trade](who-decides-a-trade.md), [the keeper](keepe
 | [What the fixes of 0.3.0 cost](cost-of-the-fixes.md) | Did they slow a trade, and what do they refuse? |
 | [What the keeper and the index cost](cost-of-the-keeper-and-index.md) | Does the burst still run, and at what price? |
 | [Bursts and names](bursts-and-names.md) | The first figures for an auction, tight cash, trades by name, live upgrades and a rebuild |
-| [What the fixes of 0.5.0 cost](cost-of-0.5.md) | What do the fixes of 0.5.0 cost at the brief's burst? |
+| [What the fixes of 0.5.0 cost](cost-of-0.5.md) | What do the fixes of 0.5.0 cost in the full burst? |
 | [The constants of 0.6.0](constants-of-0.6.md) | With which thresholds for overload, beats and leadership did it ship? |
 | [What 0.6.0 costs](cost-of-0.6.md) | Did its fixes slow the burst? |
 | [The cost of 0.7.0](cost-of-0.7.md) | What do its fixes cost a plain trade, and what else do they cost? |

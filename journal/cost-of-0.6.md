@@ -2,7 +2,7 @@
 
 ## After the fixes for losses and cards
 
-Did the epoch, the new rules for cards and the small fixes slow the brief's burst? The two builds took turns on one idle 32-core machine, three times each.
+Did the epoch, the new rules for cards and the small fixes slow the full burst? The two builds took turns on one idle 32-core machine, three times each.
 
 ```sh
 ./tidewater workload full w --seconds 40 --seed 20270110
@@ -50,7 +50,7 @@ Every check held. **A trade is 9 to 15% cheaper, and neither build holds 30,000 
 - **Applying is not most of the cost.** `race` gives 0.71 to 0.77 of the old time in each tier, and the whole gained half of that.
 - **We have no profile of the whole network in steady work.** One try, at 26,000 a second beside ten cores of other work, collapsed. It settled 600 a second, let 3,936 accepted trades expire, and told parties up to 36 s late. That was `da8066bf`, before the host's queue refused by rank.
 
-## The brief's burst under faults, after that work
+## The full burst under faults, after that work
 
 The same machine and method, with `workload full w --seed 5530 --seconds 30` and `bench --by-name --faults 23`. The later build's driver keeps more batches in flight, so part of its gain is the rig's.
 

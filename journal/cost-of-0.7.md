@@ -33,7 +33,7 @@ These came after `cd99fa2d4`, so the table above does not include them. Each pag
 | [`upgrade` spares the keeper](bugs/upgrade-waits-for-absent-parent.md#cost) | With a ledger down it waits 20 s, and must be run again |
 | [Followers leave a slow leader](bad-leaders.md#what-it-costs) | An election in place of a hand-over, and one bit in each append |
 | [A starved leader hands over to its only follower](bad-leaders.md#what-it-gained) | On full cores **more accepted trades expired**: 200 of 5,785, against none of 4,412 when it stayed |
-| [One lag for all ledgers](one-lag-for-all.md#the-cost) | One to three more `PING`s in a thousand trades, a marked `PONG` and five more constants. A child learns whether a link above is busy |
+| [One lag for all ledgers](one-lag-for-all.md#the-cost) | One to three more `PING`s in a thousand trades, a marked `PONG` and five more constants. A child learns whether a link above is busy. Its [one run on real processes](one-lag-for-all.md#on-real-processes) settled far less than the old build's, on a busier machine |
 | [One hint for each guess](one-hint.md) | One stored bit. Up to 13 more near misses expired in a modelled overload, where 61 to 487 had |
 | [Longer beats on a crowded machine](the-fixed-cost.md) | With distant followers, a typical trade waits about 50 ms longer, for 13% to 20% less processor time. A silent leader is suspected up to 65 ms later |
 | [The client doubts its leader later](the-fixed-cost.md#a-client-that-doubts-its-leader) | After slow answers, a client with no subscription leaves a paused leader up to 200 ms later |
