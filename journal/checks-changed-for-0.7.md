@@ -56,6 +56,8 @@ These were read, and only the keeper's tests and `OnePartyTest` were run.
 - A leader that had begun with an empty keeper stopped holding entries for it after 20 s. A crash of that keeper then needed a whole base after all. A test showed it.
 - The keeper could store a base's account before its parts were synced. After a power cut, a new run could then begin with a base that has a hole. This was read, and not reproduced.
 
+[Both are mended](bugs/crashed-keeper-is-sent-everything.md#what-a-second-reading-found).
+
 ## With no second reading
 
 - The last fixes: `Notices.takeAnotherTime`, the key of market claims (`Subject.issueOf`), `Premises.withGrounds`, the going without a witness beside 0.4.0, the vouch for testimony, and the test of allocated legs in `Traces`.
