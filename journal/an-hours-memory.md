@@ -1,6 +1,6 @@
 # An hour's memory
 
-**We found no leak.** On 128 machines, used memory was [still rising by 40 MB a minute](../docs/reference/scale.md#three-sites) after ten minutes, with about 16 replicas on each.
+**We found no leak.** On 128 machines, used memory was [still rising by 40 MB a minute](where-the-time-goes.md#drift) after ten minutes, with about 16 replicas on each.
 
 We ran `tiny --unpacked --by-name` at 60 trades a second for 65 minutes, which is 18 replicas and a keeper. It settled all 224,500 trades that could, and passed every check. Every ten minutes we took class histograms and the JVM's account of native memory from 13 of the processes.
 

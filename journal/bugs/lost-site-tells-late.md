@@ -31,7 +31,9 @@ A tester's script, `limits/starved-leader-stays`, shows such a leader staying fo
 - A leader with a slow disk hands over only if a majority have quick ones. With one follower it found nobody, and then never asked whether it was starved. Now it does.
 - A loop that waits for its syncs seemed to rest. Slow syncs now count as time lost, in a loop that is also denied its processor.
 
-`BadLeaderTest` shows both. The cost is one election, which needs the starved replica's vote and takes about three of its turns. That replica is then the only follower, and is [still in every commit](../bad-leaders.md#what-is-left). The run on 128 machines has not been repeated.
+`BadLeaderTest` shows both. The cost is one election, which needs the starved replica's vote and takes about three of its turns. That replica is then the only follower, and is [still in every commit](../bad-leaders.md#what-is-left).
+
+[The next run on 128 machines](../the-target-again.md#the-late-parties) told 16 late. Its starved leaders left within 3 s, but one machine had won four elections as the site went.
 
 ## The search
 
