@@ -44,7 +44,7 @@ These were read, and only the keeper's tests and `OnePartyTest` were run.
 | The constants of soundings, pace, the client's probe and `upgrade`'s wait | They change only how long somebody waits |
 | `Audit` looks up a side that was never told | As strict. That side still fails the run |
 | The blackout in `SeedRun` waits for parents | As strict as the other stages. The old check took a true alarm for a fault |
-| `DividendProofTest`, `ClaimTest`, `ReallocationTest`, `Instructing`, `MachinePlacementTest`, `PaceTest`, `ShippingTest` | Each asserted, or relied on, behaviour that was changed on purpose. Each is as strict about the new |
+| `DividendProofTest`, `ClaimTest`, `ReallocationTest`, `Instructing`, `MachinePlacementTest`, `PaceTest`, `RunbooksTest`, `ShippingTest` | Each asserted, or relied on, behaviour that was changed on purpose. Each is as strict about the new |
 | `LogTimeTest` | As strict. It has the same limit at the first entry, and again once the log ticks |
 | `ClientPatienceTest`, `RecordDateTest`, `Rolls`, `BareNetwork`, `LeavingTest` | No assertion was dropped or eased |
 | `MarketClaimTest`, `OverloadByNameTest`, `NarrowLinkTest`, `SlowParts`, `RebuildRunbookTest` | Stricter |
@@ -55,6 +55,8 @@ These were read, and only the keeper's tests and `OnePartyTest` were run.
 
 - A leader that had begun with an empty keeper stopped holding entries for it after 20 s. A crash of that keeper then needed a whole base after all. A test showed it.
 - The keeper could store a base's account before its parts were synced. After a power cut, a new run could then begin with a base that has a hole. This was read, and not reproduced.
+
+Both are mended. The second has no test, and its extra sync has not been timed. The reader wrote both fixes, so they have had no independent reading.
 
 [Both are mended](bugs/crashed-keeper-is-sent-everything.md#what-a-second-reading-found).
 
