@@ -241,8 +241,9 @@ class RunbooksTest {
     assertThat(live.client(ALDER).credentials().list().join().credentials())
         .allMatch(issued -> issued.revokedAt() != null)
         .hasSize(1);
-    assertThat(live.succeed("clear-alarms --ledger alder")).contains("restored");
     live.succeed("resume --ledger alder --confirm-cards");
+    assertThat(live.succeed("clear-alarms --ledger alder")).contains("restored");
+    assertThat(live.fail("resume --ledger alder")).contains("books_lost", "new-profile");
     assertThat(live.fail(cent + "--ledger alder --from growth/b --to growth/a"))
         .contains("books_lost");
     live.renewProfile(ALDER);
