@@ -103,8 +103,8 @@ public final class LedgerClient implements AutoCloseable {
    */
   public CompletableFuture<Receipt> amend(InstructionState seen, InstructionRequest terms) {
     Integer accounts = Objects.requireNonNull(seen.instruction()).reallocation();
-    Query query =
-        new Query("instructions").with("seen_reallocation", accounts == null ? 0 : accounts);
+    // With no number the ledger keeps any reallocation all the same, and 0.6.0 refuses a number.
+    Query query = new Query("instructions").with("seen_reallocation", accounts);
     return instructAfresh(query, () -> seen.amendedTo(terms));
   }
 
