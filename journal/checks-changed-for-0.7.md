@@ -58,7 +58,7 @@ These were read, and only the keeper's tests and `OnePartyTest` were run.
 
 Both are mended. The second has no test, and its extra sync has not been timed. The reader wrote both fixes, so they have had no independent reading.
 
-[Both are mended](bugs/crashed-keeper-is-sent-everything.md#what-a-second-reading-found).
+[Both were mended](bugs/crashed-keeper-is-sent-everything.md#what-a-second-reading-found), and the whole change was then [undone](bugs/crashed-keeper-is-sent-everything.md#why-it-was-undone).
 
 ## With no second reading
 

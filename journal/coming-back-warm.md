@@ -1,6 +1,6 @@
 # Coming back warm
 
-**Decision: a keeper that has crashed is sent only what it lacks. We ship no ahead-of-time cache and no compiler setting. A p99 of 500 ms under faults is still missed.**
+**Decision: we ship no ahead-of-time cache and no compiler setting. Sending a crashed keeper only what it lacks was [undone](bugs/crashed-keeper-is-sent-everything.md#why-it-was-undone). A p99 of 500 ms under faults is still missed.**
 
 ## The problem
 

@@ -39,4 +39,3 @@ These came after `cd99fa2d4`, so the table above does not include them. Each pag
 | [The client doubts its leader later](the-fixed-cost.md#a-client-that-doubts-its-leader) | After slow answers, a client with no subscription leaves a paused leader up to 200 ms later |
 | [A fixed heap](bugs/root-stops-while-its-heap-grows.md#cost) | A busy process starts later, by up to 5 s of one core for each gigabyte |
 | [Packed heaps keep less free](bugs/heap-grows-in-a-pause.md#cost) | 231 pauses against 199 in one auction, though for 13% less time in all |
-| [A crashed keeper is sent less](bugs/crashed-keeper-is-sent-everything.md#cost) | Leaders hold entries for an absent keeper for 20 s in place of 10 |

@@ -1,4 +1,6 @@
-# A keeper that crashed was sent every ledger's whole history again
+# A keeper that crashed is sent every ledger's whole history again
+
+**It is open.** The fix below was undone, and is `experiments/warm/crashed-keeper.patch`, with its tests.
 
 ## Found by
 
@@ -12,7 +14,7 @@ After each kill of a keeper, all its ledgers stayed uncovered until they had sen
 
 A new run could begin with the files of a closed run, but not with those of a broken one. A broken run proves nothing, because its end may be missing. Its base and its committed entries are still true.
 
-## Fix
+## The fix that was tried
 
 A new run begins with a broken run's files too, and the leader sends what follows them. The run and its turn are new, so the model's rules are unchanged, and so are the frames and the files. A keeper of 0.6.0 answers that it needs a base, as it could before.
 
@@ -32,3 +34,10 @@ After an absence of over 20 s, the whole history is still sent.
 
 - A leader that had begun with an empty keeper took it for absent, and after 20 s held no entries for it. It now goes by whether the keeper has answered. `CrashedKeeperTest.norLongAfterItBeganWithAnEmptyDisk` shows that.
 - A keeper could name a base before its parts were synced, so a power cut could leave a hole for a new run to build on. It now syncs first, which costs one sync for each base. That has no test, since the tests' disk ignores the order of syncs.
+
+## Why it was undone
+
+A tester's script, `crashed-keeper-keeps-damage`, changed one bit of a killed keeper's log. The ledger then said `covered`, and could not be recovered when its replicas lost their disks, in three runs of four. 0.6.0 recovers, because the crash makes it take a new base.
+The new run had adopted the old files unread, and the keeper's patrol reads only 128 entries a second. That is worse than the slowness. Try again once a keeper reads the whole chain before it builds on a broken run.
+
+The patrol's pace is a lead of its own. By that arithmetic it is far below the manual's megabyte a second, so damage at a keeper that never crashes can go unnoticed for hours.

@@ -15,16 +15,10 @@ import org.tidewater.replica.answer.KeeperStatus.State;
 abstract class KeptNetwork {
   static final List<LedgerName> ALL = List.of(Rig.CSD, Rig.RESERVE, Rig.SELLER, Rig.BUYER);
 
-  final Rig rig;
-  final RigKeeper keeper;
+  final Rig rig = Orders.funded(Rig.keptNetwork(1));
+  final RigKeeper keeper = rig.keeper;
 
   KeptNetwork() {
-    this(Rig.keptNetwork(1));
-  }
-
-  KeptNetwork(Rig unfunded) {
-    rig = Orders.funded(unfunded);
-    keeper = rig.keeper;
     ALL.forEach(ledger -> await(ledger, State.COVERED));
   }
 

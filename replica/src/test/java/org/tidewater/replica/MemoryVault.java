@@ -49,11 +49,6 @@ final class MemoryVault implements Vault {
   }
 
   @Override
-  public boolean isSoundFrom(LedgerName ledger, String file, int record) {
-    return files.get(ledger + "/" + file).stream().skip(record).noneMatch(rotten::contains);
-  }
-
-  @Override
   public void append(LedgerName ledger, String file, byte[] record) {
     files.computeIfAbsent(ledger + "/" + file, _ -> new ArrayList<>()).add(record);
   }

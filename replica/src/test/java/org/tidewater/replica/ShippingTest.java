@@ -98,7 +98,6 @@ class ShippingTest {
     connect(1);
     write();
     rig.keeper.kill();
-    rig.keeper.vault.files.clear();
     rig.keeper.takesNoParts = true;
     rig.keeper.start();
     rig.run(5_000);

@@ -120,7 +120,7 @@ public final class Coverage {
     }
     if (!recovery.isServing()) {
       log.rest();
-      runs.rest();
+      runs.rest(nowMillis);
       if (keeper == null || (protection.haltedBy() == null && protection.isAdrift())) {
         lastLook = null;
         return NEVER;

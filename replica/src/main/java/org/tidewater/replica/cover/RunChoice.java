@@ -16,11 +16,8 @@ final class RunChoice {
 
   private static final int RETRY_MILLIS = 500;
 
-  /**
-   * While the keeper is away, entries stay in memory as long as for a follower, so that the next
-   * run needs no base.
-   */
-  private static final int HOLD_MILLIS = 20_000;
+  /** For so long after a failure, entries stay in memory so that the next run needs no base. */
+  private static final int HOLD_MILLIS = 10_000;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -48,8 +45,6 @@ final class RunChoice {
     this.keeper = member.keeper();
     this.fence = fence;
     this.tags = tags;
-    // The last leader may have been holding entries for the keeper.
-    member.raft().holdAfter(keeper == null ? NEVER : 0);
   }
 
   @Nullable Feed feed() {
@@ -90,7 +85,7 @@ final class RunChoice {
   /** No tag is offered twice, so one that will not do takes a new run. */
   void turnAnew(long nowMillis) {
     if (feedOfCover() != null) {
-      dropFeed();
+      dropFeed(nowMillis);
     }
     demandTurnBy(nowMillis + Feed.PATIENCE_MILLIS);
   }
@@ -109,7 +104,7 @@ final class RunChoice {
   void turned(boolean covers, long nowMillis) {
     obstacle = covers ? null : obstacle;
     if (feed != null && !feed.opens()) {
-      dropFeed();
+      dropFeed(nowMillis);
       feedNotBeforeMillis = nowMillis + RETRY_MILLIS;
     }
     cancelTurn();
@@ -145,7 +140,7 @@ final class RunChoice {
       boolean hurried =
           resumes ? end == Feed.Stage.SHUT || isLate : mustTurn() && turnByMillis > nowMillis;
       feedNotBeforeMillis = hurried ? 0 : nowMillis + RETRY_MILLIS;
-      dropFeed();
+      dropFeed(nowMillis);
       mayResume = resumes && end == Feed.Stage.FAILED;
       if (end == Feed.Stage.TAKEN && resumes) {
         cancelTurn();
@@ -170,7 +165,10 @@ final class RunChoice {
     return protection.isCovered() && (!mustTurn() || mayResume);
   }
 
-  void dropFeed() {
+  void dropFeed(long nowMillis) {
+    if (feed != null && feed.found() != null) {
+      heldUntilMillis = nowMillis + HOLD_MILLIS;
+    }
     endFeed();
     fence.askAgain();
     levelSinceMillis = NEVER;
@@ -184,16 +182,15 @@ final class RunChoice {
   }
 
   /** While the ledger does not serve. */
-  void rest() {
-    dropFeed();
+  void rest(long nowMillis) {
+    dropFeed(nowMillis);
     member.raft().holdAfter(NEVER);
   }
 
   /** Lets go of entries that no run has come for. Returns when more is due. */
   long step(long nowMillis) {
-    boolean isAway = feed == null || !feed.hasSurveyed();
-    heldUntilMillis = isAway ? Math.min(heldUntilMillis, nowMillis + HOLD_MILLIS) : NEVER;
-    if (nowMillis >= heldUntilMillis) {
+    if (nowMillis >= heldUntilMillis && (feed == null || feed.stage() == Feed.Stage.SURVEYING)) {
+      heldUntilMillis = NEVER;
       member.raft().holdAfter(NEVER);
     }
     long due = NEVER;

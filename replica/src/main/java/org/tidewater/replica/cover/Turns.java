@@ -109,7 +109,7 @@ public final class Turns {
     if (start.isUnturned() && member.raft().isMajorityAssured() && !protection.owesTurn()) {
       start.end(); // A majority has stayed up after all.
       runs.cancelTurn();
-      runs.dropFeed();
+      runs.dropFeed(nowMillis);
     }
     if (start.isUnturned() && !protection.hasTurned() && !protection.owesTurn()) {
       checkFirstTag(nowMillis);

@@ -111,18 +111,6 @@ final class Chain {
     return locker.readEntry(segment(first), Math.toIntExact(index - first), index);
   }
 
-  /** Whether every entry from that one on can be read. */
-  boolean isSoundFrom(long index) throws IOException {
-    Long holding = segments.floor(index);
-    for (long first : holding == null ? segments : segments.tailSet(holding)) {
-      int record = Math.clamp(index - first, 0, Integer.MAX_VALUE);
-      if (!locker.vault().isSoundFrom(locker.ledger(), segment(first), record)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   /** Stores a part if it is the next, and returns how many there are. */
   int put(long bundle, int part, byte[] bytes) throws IOException {
     if (part == locker.count(bundle(bundle))) {

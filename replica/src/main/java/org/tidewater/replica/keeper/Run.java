@@ -43,9 +43,6 @@ final class Run {
   /** Where it ended when it was closed, if its files have since lost any of that. */
   private @Nullable Position lostEnd;
 
-  /** Whether its files may be damaged, so that no other run may begin with them. */
-  private boolean suspect;
-
   Run(Locker locker, CoverTag tag, byte[] label, int term, Chain chain) {
     this.locker = locker;
     this.tag = tag;
@@ -62,18 +59,13 @@ final class Run {
             locker, saved.tag(), saved.label(), Math.max(saved.term(), chain.end().term()), chain);
     run.taken = saved.taken();
     run.status = Status.BROKEN;
-    List<TailNote> notes =
-        locker.vault().notes(locker.ledger()).stream().map(TailNote::of).toList();
-    // An entry is noted until its file is synced, and a power cut may have left holes among those.
-    long unsynced =
-        notes.stream().mapToLong(note -> note.entry().index()).min().orElse(Long.MAX_VALUE);
-    run.suspect = saved.status() != Status.OPEN || !chain.isSoundFrom(unsynced);
-    run.replay(notes);
+    run.replayNotes();
     return run;
   }
 
-  private void replay(List<TailNote> notes) throws IOException {
-    for (TailNote note : notes) {
+  private void replayNotes() throws IOException {
+    for (byte[] bytes : locker.vault().notes(locker.ledger())) {
+      TailNote note = TailNote.of(bytes);
       if (note.run().equals(tag)
           && note.entry().index() > committed.index()
           && joinsAt(note.previous())) {
@@ -136,9 +128,11 @@ final class Run {
     return true;
   }
 
-  /** A crash takes only a run's end, and the next run is sent that again. */
   boolean canBeContinuedFrom(Position from) {
-    return !suspect && !isDamaged() && chain.base() != null && chain.end().equals(from);
+    return status != Status.BROKEN
+        && !isDamaged()
+        && chain.base() != null
+        && chain.end().equals(from);
   }
 
   /** Returns whether the entries joined on. */
@@ -226,7 +220,6 @@ final class Run {
   /** Its leader is then refused, and opens another run with a whole new base. */
   void abandon() {
     status = Status.BROKEN;
-    suspect = true;
   }
 
   boolean isTaken() {

@@ -133,8 +133,7 @@ final class Runs {
     if (find(open.run()) == null
         && open.after().equals(newest == null ? CoverTag.NONE : newest.tag())
         && !locker.vault().isFull()) {
-      if (open.continues()
-          && (newest == null || damaged || !newest.canBeContinuedFrom(open.from()))) {
+      if (open.continues() && (newest == null || !newest.canBeContinuedFrom(open.from()))) {
         return new KeeperFrame.Kept(open.run(), open.term(), 0, Verdict.NEEDS_BASE, 0, 0, false, 0);
       }
       closeAll();
@@ -215,7 +214,6 @@ final class Runs {
       KeptRun.Bundle held = run.chain().firstPartial(rebase.base());
       return held == null ? null : new KeeperFrame.Stored(held.id(), held.parts(), false);
     }
-    locker.fence(); // A new run trusts the base that a broken one names.
     saveAndSweep();
     KeptRun.Bundle first = rebase.base().bundles().getFirst();
     return new KeeperFrame.Stored(first.id(), first.parts(), true);

@@ -202,7 +202,7 @@ public final class Feed {
             ? from.committed()
             : from.last();
     if (itsBase == null
-        || (!opens && from.status() == KeptRun.Status.BROKEN)
+        || from.status() == KeptRun.Status.BROKEN
         || line.obstacleTo(from) != null
         || !raft.log().continuesFrom(known)) {
       return false;
@@ -484,10 +484,6 @@ public final class Feed {
   /** Why it has failed, or why a run that covers nothing yet would not do. */
   public @Nullable Obstacle obstacle() {
     return obstacle;
-  }
-
-  public boolean hasSurveyed() {
-    return holdings != null;
   }
 
   /** The keeper's last named run when this feed began, once that is known. */

@@ -25,9 +25,6 @@ public interface Vault {
    */
   byte[] read(LedgerName ledger, String file, int record) throws IOException;
 
-  /** Whether that record and all after it can be read. */
-  boolean isSoundFrom(LedgerName ledger, String file, int record) throws IOException;
-
   /** Adds a record of up to a packet's size, and the file if need be. It may keep the array. */
   void append(LedgerName ledger, String file, byte[] record) throws IOException;
 

@@ -102,15 +102,15 @@ final class AheadLog implements Closeable {
     return (int) number | Integer.MIN_VALUE;
   }
 
-  /** A run that needed a damaged note ends before it, and is broken in any case. */
-  private void recover(RecordFile from) throws IOException {
-    var _ =
-        from.readWritten(
-            0,
-            note -> {
-              ByteReader in = new ByteReader(note);
-              neededBy(LedgerName.read(in)).add(in.readRaw(in.remaining()));
-            });
+  private void recover(RecordFile from) {
+    for (int number = 0; number < from.count(); number++) {
+      try {
+        ByteReader in = new ByteReader(from.read(number));
+        neededBy(LedgerName.read(in)).add(in.readRaw(in.remaining()));
+      } catch (IOException _) {
+        // A run that needed this note ends before it, and is broken in any case.
+      }
+    }
   }
 
   Deque<byte[]> neededBy(LedgerName ledger) {

@@ -103,20 +103,11 @@ final class DiskVault implements Vault, Closeable {
 
   @Override
   public byte[] read(LedgerName ledger, String file, int record) throws IOException {
-    return find(ledger, file).read(record);
-  }
-
-  @Override
-  public boolean isSoundFrom(LedgerName ledger, String file, int record) throws IOException {
-    return find(ledger, file).readWritten(record, _ -> {});
-  }
-
-  private RecordFile find(LedgerName ledger, String file) throws IOException {
     RecordFile found = filesOf(ledger).get(file);
     if (found == null) {
       throw new IOException(folderOf(ledger) + " has no file " + file + SUFFIX);
     }
-    return found;
+    return found.read(record);
   }
 
   @Override

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.tidewater.replica.port.Network;
@@ -191,40 +190,13 @@ final class RecordFile {
   }
 
   byte[] read(int number) throws IOException {
+    Map.Entry<Integer, Long> from;
     synchronized (this) {
       if (number < 0 || number >= count()) {
         throw new IOException(path + " has no record " + number);
       } else if (number >= written) {
         return unwritten.get(number - written);
       }
-    }
-    try (FileChannel channel = FileChannel.open(path)) {
-      return read(channel, number);
-    }
-  }
-
-  /** Passes on each sound record that is on the disk, from that one. Returns whether all were. */
-  boolean readWritten(int first, Consumer<byte[]> reader) throws IOException {
-    int end;
-    synchronized (this) {
-      end = written;
-    }
-    boolean sound = true;
-    try (FileChannel channel = FileChannel.open(path)) {
-      for (int number = first; number < end; number++) {
-        try {
-          reader.accept(read(channel, number));
-        } catch (IOException _) {
-          sound = false;
-        }
-      }
-    }
-    return sound;
-  }
-
-  private byte[] read(FileChannel channel, int number) throws IOException {
-    Map.Entry<Integer, Long> from;
-    synchronized (this) {
       from =
           cursor.getKey() == number && !anchors.containsKey(number)
               ? cursor
@@ -233,21 +205,23 @@ final class RecordFile {
     if (from == null) {
       throw damaged(number);
     }
-    long offset = from.getValue();
-    for (int next = from.getKey(); ; next++) {
-      Head head = Head.at(fill(channel, ByteBuffer.allocate(HEAD_BYTES), offset), salt);
-      if (head == null || head.number() != next) {
-        throw damaged(number);
-      }
-      offset += HEAD_BYTES + head.length();
-      if (next == number) {
-        ByteBuffer record =
-            fill(channel, ByteBuffer.allocate(head.length()), offset - head.length());
-        if (crc(record) != head.checksum()) {
+    try (FileChannel channel = FileChannel.open(path)) {
+      long offset = from.getValue();
+      for (int next = from.getKey(); ; next++) {
+        Head head = Head.at(fill(channel, ByteBuffer.allocate(HEAD_BYTES), offset), salt);
+        if (head == null || head.number() != next) {
           throw damaged(number);
         }
-        cursor = Map.entry(number + 1, offset);
-        return record.array();
+        offset += HEAD_BYTES + head.length();
+        if (next == number) {
+          ByteBuffer record =
+              fill(channel, ByteBuffer.allocate(head.length()), offset - head.length());
+          if (crc(record) != head.checksum()) {
+            throw damaged(number);
+          }
+          cursor = Map.entry(number + 1, offset);
+          return record.array();
+        }
       }
     }
   }

@@ -103,8 +103,6 @@ class DiskVaultTest {
     try (DiskVault vault = open()) {
       assertThat(vault.count(ALDER, "run")).isEqualTo(RECORDS);
       assertThatThrownBy(() -> vault.read(ALDER, "run", damaged)).hasMessageContaining("damaged");
-      assertThat(vault.isSoundFrom(ALDER, "run", 0)).isFalse();
-      assertThat(vault.isSoundFrom(ALDER, "run", damaged + 1)).isTrue();
       for (int number = 0; number < RECORDS; number++) {
         if (number != damaged) {
           assertThat(vault.read(ALDER, "run", number)).isEqualTo(record(number));

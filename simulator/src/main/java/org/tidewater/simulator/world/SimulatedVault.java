@@ -73,11 +73,6 @@ public final class SimulatedVault implements Vault {
   }
 
   @Override
-  public boolean isSoundFrom(LedgerName ledger, String file, int record) {
-    return true;
-  }
-
-  @Override
   public void append(LedgerName ledger, String file, byte[] record) {
     if (timeline.micros() >= syncedMicros + SYNC_MICROS) {
       sync();
