@@ -56,9 +56,7 @@ These were read, and only the keeper's tests and `OnePartyTest` were run.
 - A leader that had begun with an empty keeper stopped holding entries for it after 20 s. A crash of that keeper then needed a whole base after all. A test showed it.
 - The keeper could store a base's account before its parts were synced. After a power cut, a new run could then begin with a base that has a hole. This was read, and not reproduced.
 
-Both are mended. The second has no test, and its extra sync has not been timed. The reader wrote both fixes, so they have had no independent reading.
-
-[Both are mended](bugs/crashed-keeper-is-sent-everything.md#what-a-second-reading-found).
+[Both are mended](bugs/crashed-keeper-is-sent-everything.md#what-a-second-reading-found). The second has no test, and its extra sync has not been timed. The reader wrote both fixes, so they have had no independent reading.
 
 ## With no second reading
 
@@ -85,6 +83,9 @@ Both are mended. The second has no test, and its extra sync has not been timed. 
 - A `GONE` that was not asked for may excuse an absent counterparty. Announcing a corrected rate after the ex-date loses the claims by that date.
 - `counterparty revoke` fails against a ledger on 0.5.0. The audit of a replica that switches late has never run with a real one.
 - A pooled file that settled under 0.5.0 is claimed as `not_found`. A full ledger may not be able to collect its dividend.
+- A fund ledger on 0.6.0 once raised `unproved_start` after a restart of the whole network on starved cores, though no disk had gone back.
+- After a file's amendment gets `revision_conflict`, the mended one with the same number gets `reference_conflict` over `POST messages`, unless it has `after_refusal`. The manual's advice does not say so.
+- `upgrade` may take any ledger with a leader for a working referee, and one that has left for a ledger that is down.
 
 ## Seeds
 

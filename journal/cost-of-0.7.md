@@ -27,7 +27,7 @@ These came after `cd99fa2d4`, so the table above does not include them. Each pag
 | [Old books decide nothing](bugs/unproved-books-refund.md#cost) | After a whole ledger restarts, the locks that it decides stay until its parents or the other root answer. One test of a flag for each message at a venue, and a section in snapshots |
 | [Payouts after a loss](bugs/lost-move-is-forgotten-after-a-month.md#cost), and [after a lost extension](bugs/lost-extension-pays-the-seller.md#cost) | One `confirm` for each security however much later, and one for each unrecorded action at a cut-off. A section in snapshots |
 | [A claim's accounts are approved](bugs/claim-changes-approved-accounts.md#cost) | One approval for each such claim, while its legs stay in suspense |
-| [No amendment undoes a reallocation](bugs/console-amend-undoes-reallocation.md#cost) | A file can no longer change reallocated accounts by an amendment |
+| [No amendment undoes a reallocation](bugs/console-amend-undoes-reallocation.md#cost) | A file can no longer change reallocated accounts by an amendment, nor [a reallocated block's totals](bugs/reallocated-block-cannot-be-amended.md). `amend` needs an upgraded ledger |
 | [Opening positions of 0.6.0](bugs/opening-position-is-booked-twice.md#cost) | One look-up for each client, for each opening position of an account that has been used |
 | [Old profiles stay out](bugs/old-procedure-acts-after-loss.md) | After a loss, more of an operator's commands need a new profile |
 | [`upgrade` spares the keeper](bugs/upgrade-waits-for-absent-parent.md#cost) | With a ledger down it waits 20 s, and must be run again |
@@ -39,4 +39,4 @@ These came after `cd99fa2d4`, so the table above does not include them. Each pag
 | [The client doubts its leader later](the-fixed-cost.md#a-client-that-doubts-its-leader) | After slow answers, a client with no subscription leaves a paused leader up to 200 ms later |
 | [A fixed heap](bugs/root-stops-while-its-heap-grows.md#cost) | A busy process starts later, by up to 5 s of one core for each gigabyte |
 | [Packed heaps keep less free](bugs/heap-grows-in-a-pause.md#cost) | 231 pauses against 199 in one auction, though for 13% less time in all |
-| [A crashed keeper is sent less](bugs/crashed-keeper-is-sent-everything.md#cost) | Leaders hold entries for an absent keeper for 20 s in place of 10 |
+| [A crashed keeper is sent less](bugs/crashed-keeper-is-sent-everything.md#cost) | Leaders hold entries for an absent keeper for 20 s in place of 10, and each base takes one more sync. A crash [no longer replaces damaged files](bugs/crashed-keeper-keeps-damage.md) |

@@ -31,3 +31,5 @@ Five bytes in an amendment that names the number. A program that means to change
 `ConsoleAmendTest.aNewSecuritiesAccountDoesNotUndoAColleaguesCashAccount` and the two after it, `untickingNeverInPartsTakesItOff`, `AmendmentsTest.oneThatNamesAnEarlierReallocationIsRefused` and `ConsoleFormsTest.aRuleThatCouldNotBeReadIsNotReplacedByTheEmptyForm`.
 
 `AmendmentsTest.oneThatNamesNoReallocationMustKeepItsAccounts` covers the other ways in.
+
+[A second amendment](second-amendment-undoes-reallocation.md) still gets past the guard.

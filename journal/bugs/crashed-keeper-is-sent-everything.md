@@ -32,3 +32,5 @@ After an absence of over 20 s, the whole history is still sent.
 
 - A leader that had begun with an empty keeper took it for absent, and after 20 s held no entries for it. It now goes by whether the keeper has answered. `CrashedKeeperTest.norLongAfterItBeganWithAnEmptyDisk` shows that.
 - A keeper could name a base before its parts were synced, so a power cut could leave a hole for a new run to build on. It now syncs first, which costs one sync for each base. That has no test, since the tests' disk ignores the order of syncs.
+
+A tester then showed that [damage now outlasts a crash](crashed-keeper-keeps-damage.md).

@@ -21,3 +21,5 @@ A pool's messages are still known by their terms alone. To compare them would re
 ## Test
 
 `TradeIdTest`. `PoolsTest.aPartWithAnotherTradeIdIsNoCopy` shows what is still open, and is expected to fail.
+
+[A copy of an earlier version](other-trade-id-after-a-change.md) is not compared either.
