@@ -34,7 +34,23 @@ The root's disks, its keeper and all that the depository holds are the same in b
 | It pays only once the depository holds a bookmark (`experiments/witness/trades-wait.patch`) | It closes the case: the expected failure below passes, and `FailoversInTurnTest` and `BriefOutageTest` still do. In the simulator a lone trade takes 198 ms in place of 195, and 319 ms either way at 100 a second. It has not been timed at full size |
 | After a start with no whole run, it refunds nothing until the banks have answered | Not built. Old books may lack the attempt, and so cannot name its banks. One absent bank would then stop the watermark, and with it every trade, unless each MATCHED that they cannot place were held at the depository |
 
-The first is the one to take, and is not in the product yet. With it, a cash leg waits whenever the roots are parted just after DECIDED has left, and so does each later outcome for that bank. Two tests of `AbsentRefereeTest` kill the cash root at that moment and demand both legs, and they fail. The scenario of lost secrets cuts that link at that moment too, and would race. All three must first be replaced by tests that are as strict, and the patch needs the seeds and the tests on real processes.
+The first works, but is not in the product, because of what it costs in an outage.
+
+In the simulator, 200 trades run at 20 a second through one bank on each side, and a fault strikes halfway (`experiments/witness/RootOutageCostTest.java`, three seeds). The table counts parties with no outcome 5 s after the last deadline. Buyers bid, as they do by default.
+
+| Fault | Sellers, without the wait | Buyers, without | Sellers, with the wait | Buyers, with |
+|---|---|---|---|---|
+| None, or both roots lose their leaders | 0 | 0 | 0 | 0 |
+| The whole cash root is down | 2 | 43 to 44 | 2 to 4 | 43 to 44 |
+| The whole depository is down | 42 to 43 | 0 to 2 | 3 to 4 | 59 to 65 |
+
+With no bids, 4 to 8 of each are late in either outage, with the wait or without. With no fault a trade takes 304 to 337 ms without the wait, and 325 to 333 ms with it. It has not been timed at full size.
+
+So losing those leaders made nobody late, but an outage of the depository does. The cash root still decides the trades that it has MATCHED for, and the first of them stops its link to each bank. The refunds behind it wait, so buyers' cash stays locked for the whole outage, although their path to the cash root is sound. Fewer sellers are late, since they no longer hear of the bids. One payment already stops a bank's link in the same way.
+
+A fix without that cost would let refunds pass a settlement that waits. A link keeps its order, so the cash root would have to put off the booking itself until it had logged the depository's answer. That is not built.
+
+The patch has the model, the manual and the tests too. Two tests of `AbsentRefereeTest` and the scenario of lost secrets part the roots as soon as the depository has the secret, so it has them wait until the cash has left. The scenario passed its first 13 trials with it on two cores. The next one, a whole restart, expired there, as it did in a build without the patch. The full CI has not run with it.
 
 ## Test
 
