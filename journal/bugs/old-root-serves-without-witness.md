@@ -50,7 +50,7 @@ So losing those leaders made nobody late, but an outage of the depository does. 
 
 A fix without that cost would let refunds pass a settlement that waits. A link keeps its order, so the cash root would have to put off the booking itself until it had logged the depository's answer. That is not built.
 
-The patch has the model, the manual and the tests too. Two tests of `AbsentRefereeTest` and the scenario of lost secrets part the roots as soon as the depository has the secret, so it has them wait until the cash has left. The scenario passed its first 13 trials with it on two cores. The next one, a whole restart, expired there, as it did in a build without the patch. The full CI has not run with it.
+The patch has the model, the manual and the tests too. Two tests of `AbsentRefereeTest` and the scenario of lost secrets part the roots as soon as the depository has the secret, so it has them wait until the cash has left. The scenario passed its first 13 trials with it on two cores. The next one, a whole restart, expired there, as it did in a build without the patch. Of 15 seeds that ended, 14 passed. In seed 9 a funded internal deal ended `expired` and `overloaded`, and the cause is not known. The full CI has not run with it.
 
 ## Test
 
