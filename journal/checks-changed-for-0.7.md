@@ -56,8 +56,6 @@ These were read, and only the keeper's tests and `OnePartyTest` were run.
 - A leader that had begun with an empty keeper stopped holding entries for it after 20 s. A crash of that keeper then needed a whole base after all. A test showed it.
 - The keeper could store a base's account before its parts were synced. After a power cut, a new run could then begin with a base that has a hole. This was read, and not reproduced.
 
-Both are mended. The second has no test, and its extra sync has not been timed. The reader wrote both fixes, so they have had no independent reading.
-
 [Both were mended](bugs/crashed-keeper-is-sent-everything.md#what-a-second-reading-found), and the whole change was then [undone](bugs/crashed-keeper-is-sent-everything.md#why-it-was-undone).
 
 ## With no second reading

@@ -1,4 +1,4 @@
-# A keeper that has crashed builds on damaged files
+# A keeper that had crashed built on damaged files
 
 ## Found by
 
@@ -12,11 +12,11 @@ That was so in three runs of four. It recovers if no bit is changed. So does 0.6
 
 ## Cause
 
-A new run now [begins with a broken one's files](crashed-keeper-is-sent-everything.md), and `Run.broken` reads back only the entries that may not have been synced. The rest is left to `Patrol`, which reads 32 records of one ledger every 250 ms, and begins again at each start. With small entries that is about 25 KB a second for the whole keeper, where the manual said a megabyte or two.
+A new run [began with a broken one's files](crashed-keeper-is-sent-everything.md), and `Run.broken` read back only the entries that may not have been synced. The rest is left to `Patrol`, which reads 32 records of one ledger every 250 ms, and begins again at each start. With small entries that is about 25 KB a second for the whole keeper, where the manual said a megabyte or two.
 
 ## Fix
 
-None yet. The patrol could be bounded by bytes or time alone, and go round quickly after a crash. Or the keeper could read a broken run whole before it builds on it.
+That change was undone, so a crash again brings a new base. The slow patrol is open: it could be bounded by bytes or time alone.
 
 ## Test
 

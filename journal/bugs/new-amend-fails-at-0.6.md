@@ -10,11 +10,11 @@ A tester's script, `mixed/new-amend-fails-at-0.6`.
 
 ## Cause
 
-Since [a fix](console-amend-undoes-reallocation.md), `LedgerClient.amend` always sends `seen_reallocation`, which 0.6.0 does not know.
+Since [a fix](console-amend-undoes-reallocation.md), `LedgerClient.amend` always sent `seen_reallocation`, which 0.6.0 does not know.
 
 ## Fix
 
-None yet. The changelog says to upgrade the ledger first.
+It sends the number only if its look-up shows a reallocation. With none, the ledger refuses an amendment that would undo one all the same. A reallocated instruction at 0.6.0 still needs that release's command.
 
 ## Test
 
