@@ -86,6 +86,9 @@ These were read, and only the keeper's tests and `OnePartyTest` were run.
 - A fund ledger on 0.6.0 once raised `unproved_start` after a restart of the whole network on starved cores, though no disk had gone back.
 - After a file's amendment gets `revision_conflict`, the mended one with the same number gets `reference_conflict` over `POST messages`, unless it has `after_refusal`. The manual's advice does not say so.
 - `upgrade` may take any ledger with a leader for a working referee, and one that has left for a ledger that is down.
+- A buyer's one hint is wasted if the seller instructs 1.2 to 2 s later. Such a near miss took about 4.3 s, against 1.6 s on 0.6.0, in one run each.
+- A replica once ended with no line in its log, amid pauses and slow syncs. Eleven more such rounds did not repeat it.
+- On crowded cores, 383 of 31,000 accepted trades expired in the last step of an upgrade under bursts, and an empty replica gave up three copies. Neither was repeated on quiet cores.
 
 ## Seeds
 
