@@ -50,3 +50,24 @@ All 16 were refunds at four institutions, told about 9 s after the cut. Each led
 
 Those replicas won their elections 3.6 to 4.4 s after the cut, and logged that they had 8 or 9% of the processor time that they wanted. Three handed over after 0.1, 1.4 and 2.7 s. The fourth had lost its keeper too, and stayed, since "no follower would do better".
 So the rule for starved leaders now acts within 3 s, where it took 7. What is left is the slow election before it, and that a starved replica stands and wins at all. It is also still in every commit afterwards.
+
+## The second run
+
+The same network, now warm, ran `full-spikes --rate 70000 --seconds 180`, with north cut off from 54 s to 114 s. **It passed every check: nobody was late, and no accepted trade expired.** It settled 99.17% of the ideal count, with a p50 of 774 ms and a p99 of 6,709.
+It is the highest rate known to pass, from one run that is shorter than the target's. The late parties above came from one robbed machine, so a lower rate may not be what saved this run.
+
+| Seconds | 0 to 50 | 50 to 115 | 115 to 140 | 140 to 180 |
+|---|---|---|---|---|
+| The median span's p50; p99, s | 0.60; 1.01 | 1.2; 5.0 | 1.4; never | 0.53; 0.98 |
+| Trades refused | 0 | 36,000 | 68,000 | 0 |
+| Idle in south, % | 34 | 26 | 19 | 30 |
+| Threads: cores that ran; that waited | 169; 149 | 158; 239 | 208; 346 | 175; 157 |
+
+## What stands in the way
+
+| Aim | What holds it | The measurement |
+|---|---|---|
+| A calm p99 of 1 s at 100,000 | The fixed cost of an entry, on machines where threads queue for a core | 30% fewer trades took only 11 to 16% fewer cores. The p99 was 1.3 to 1.4 s at 100,000, and 1.0 at 70,000 |
+| A p99 of 1 s without a site | 25 commits of 20 ms, on the same crowded machines. The door then refuses some sides, which try again | The p50 alone was 1.2 s at 70,000 |
+| 99% of the ideal count at 100,000 | Refusals all through the cut, and as north returns and takes its copies | 1.2% of the trades. At 70,000 the return refused more than the cut |
+| Nobody late | A starved replica wins elections just as a site goes | All 16 late parties |
