@@ -18,4 +18,4 @@ None yet. The instruction must remember through its amendments that it was reall
 
 ## Test
 
-Only the script, which is in `finds/`.
+`AmendmentsTest.aSecondOneMustKeepThoseAccountsToo` is expected to fail. The script is in `finds/`.
