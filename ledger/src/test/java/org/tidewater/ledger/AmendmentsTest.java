@@ -14,10 +14,10 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.tidewater.ledger.TestNetwork.Handle;
 import org.tidewater.ledger.command.AccountPath;
 import org.tidewater.ledger.command.Command;
@@ -109,17 +109,30 @@ class AmendmentsTest extends NamedDesks {
   }
 
   @Test
-  @ExpectedToFail(value = "second-amendment-undoes-reallocation", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "second-amendment-undoes-reallocation",
+      withExceptions = AssertionError.class)
   void aSecondOneMustKeepThoseAccountsToo() {
     AccountPath other = new AccountPath("fund/other");
     net.apply("alpha", new Command.Open(other));
     Handle sale = sale().shares(11).send();
     Order.Settle first = (Order.Settle) sale.first.order();
     Split cash = Split.of(TestNetwork.EURO, first.cash().leg().amount(), other);
-    Order.Settle amended = sale().with(draft -> draft.cash = cash).with(draft -> draft.amendment = 1).order();
+    Order.Settle amended =
+        sale().with(draft -> draft.cash = cash).with(draft -> draft.amendment = 1).order();
     Order.Settle stale = sale().with(draft -> draft.amendment = 2).order();
     Function<Order, Result> send =
-        order -> net.apply("alpha", new Command.Instruct(TestNetwork.CLIENT, sale.first.reference(), order, net.drawSecret(), 1, net.drawTag(stale), 0L));
+        order ->
+            net.apply(
+                "alpha",
+                new Command.Instruct(
+                    TestNetwork.CLIENT,
+                    sale.first.reference(),
+                    order,
+                    net.drawSecret(),
+                    1,
+                    net.drawTag(stale),
+                    0L));
     send.apply(Reallocation.of(first, 1, first.securities(), cash));
     Result seeing = send.apply(amended.remarked(amended.remarks().seeingReallocation(1)));
     // Not an assertion, so that only the bug counts as the expected failure.
