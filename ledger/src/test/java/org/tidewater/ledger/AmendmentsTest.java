@@ -133,7 +133,7 @@ class AmendmentsTest extends NamedDesks {
                     1,
                     net.drawTag(stale),
                     0L));
-    send.apply(Reallocation.of(first, 1, first.securities(), cash));
+    var _ = send.apply(Reallocation.of(first, 1, first.securities(), cash));
     Result seeing = send.apply(amended.remarked(amended.remarks().seeingReallocation(1)));
     // Not an assertion, so that only the bug counts as the expected failure.
     if (!(seeing instanceof Result.Accepted)) {
