@@ -85,3 +85,16 @@ A `PONG` has a marked form from level 4, of the same size. It tells a child that
 - **The thresholds were searched for.** Several older tests lie near an edge. With 23 messages before an early `PING` they all pass, and with 20 or 24 some do not. `OnePartyTest` is among them, since the place of a `PING` in a batch differs between a house and its funds.
 - **Admission has more constants, not fewer:** this adds five and removes none.
 - **A sudden slowdown still outruns the door.** With its only follower starved, a ledger let 844 of 20,048 accepted trades expire. Nobody was told late.
+
+## At full size
+
+Each is one run of `full` by name on 32 cores, on a different machine each time. Nobody was late in any.
+
+| Load | Build | Share of the ideal count, % | Trades with one side refused | Accepted and expired | Waited for the host, s |
+|---|---|---|---|---|---|
+| Cold, 25,000 a second for 40 s | `5c8981a6e` | 93.6 | 55,000 | 0 | 11 |
+| The same | `c5d4a06e3`, with one hint | 94.8 | 46,000 | 0 | 3 |
+| The same | `c30ba2111`, with this door too | **60.0** | 285,000 | 0 | **648** |
+| 90,000 a second for 60 s, deadlines 20 s away | `c30ba2111` | 24.6, or about 21,000 a second | 1,162,000 | **33** | 22 |
+
+**This door may have made cold starts worse.** The third run's host was badly crowded, so it proves nothing, but the one small run pointed the same way. Time it in turn against `c5d4a06e3`, and undo it if that holds. The flood misses its aims of 40,000 a second and no expiry.

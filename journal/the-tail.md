@@ -106,3 +106,15 @@ A quarter of the network, 190 ledgers, ran on nine cores of a busy machine. Its 
 | An auction of 900,000 fills in 20 s | It writes about 26 KB a fill, or 1,200 MB a second. It also starts slowly, while its paths are compiled | On nine cores, 420,000 fills took 22 s. The first ten settled under 7,000 a second, and the best five 33,000. None was traced at full size |
 
 The one change that was kept shortens [the longest pauses of an auction](bugs/heap-grows-in-a-pause.md). It does not raise the rate.
+
+## Against 0.6.0
+
+`full --seed 7301 --rate 24000 --seconds 30`, by name, on 32 idle cores. The builds took turns, and every run passed every check. **There is no gain in the wait:** each build had dips in which the nodes' busy cores fell, as in the disk's slow spells. These runs were not traced.
+
+| | p50, ms | p99, ms | The nodes' µs a trade | Sides refused | Waited for the host, s |
+|---|---|---|---|---|---|
+| `57aff34f9` | 361; 431; 465 | 1,791; 6,620; 2,317 | 861; 812; 819 | 0; 883; 0 | 26; 62; 27 |
+| `43beace17` | 315; 364; 690 | 903; 6,171; 4,322 | 841; 803; 746 | 0; 0; 0 | 41; 2; 23 |
+
+One auction of 900,000 fills at `43beace17` (`full-auction --seed 7302 --rate 6000 --seconds 10`) had a p99 of 24 s, **against an aim of 20 s for the last.** Nobody was late, and 89 sides were refused.
+It settled 24,000, 17,000, 35,000, 62,000 and 42,000 a second in its five spans. So its slow first 15 s stand in the way, and not the disk's sustained rate. That run was not traced either.
